@@ -62,3 +62,17 @@ That search had no control runs, and tried at most 350 seeds. `sim/teeth/run` th
 - R12 peers count on a node whose log has stopped
 - R4 a cursor from before a loss makes a new disk an old copy
 - R9 a disk that may be an old copy says that it lacks a damaged value
+
+### Why those went unnoticed
+
+Each of the nineteen now fails a test that passes without it. No rule turned out to be idle.
+
+| Cause | Breaks | Cure |
+|---|---|---|
+| A folder without its spare map gets a new number, and one with it corrects an old `control` folder. Scenarios from before that rule still passed, but no longer reached their subject. No twin of `ClonedTwinScenariosTest` was a clone | The superseded process, the bids that are not saved or don't leap, the sift, the forgotten seed | They keep or put back the spare map |
+| The `by` line named the wrong class, or the test is the engine's | The first number, the put that is left out | `by` can name a test of `engine` |
+| A second guard or a retry gave the same answer | C8, C9, C10, both of R12, R4, the damaged disk that was taken in | A history in which only this rule acts. For C8 and R12 the test counts the rounds, offers or calls that the rule spares |
+| No test | C13, O3, R9, the new disk's wait, the deposed leaders | New ones |
+
+The first cause suggested that others had gone blunt too. So 198 more were run against their `by` classes, without control runs: all of R4, R10, R11 and R13 that name one, and 13 others.
+Two went unnoticed, both about an order that names only one of a value's two disks. The command had since stopped listing such a partition, but that of 0.4.0 still does. Their scenarios now give the replicas such an order.

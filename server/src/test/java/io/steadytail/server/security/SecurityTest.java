@@ -242,6 +242,9 @@ class SecurityTest {
     IntStream.range(300, 600).forEach(guess);
     hashes.remove().run();
 
+    assertThat(welcome.exceptionally(_ -> null).getNow(null))
+        .as("called wrong")
+        .isNotEqualTo(Optional.empty());
     assertThat(welcome)
         .as("the right password's verdict")
         .isCompletedWithValue(Optional.of(Rights.WRITE));

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 /** Open bugs: keys wait for one node, although the other two members run on sound disks. */
 class KnownOutagesTest {
   private static final ClusterSettings SMALL = ClusterSettings.defaults().withPartitions(8);
-  private static final String PROMISE = "partitions that wait with two good members";
 
   @Test
   void aRestartJustAfterAnotherNodeDied() throws Exception {
@@ -20,7 +19,7 @@ class KnownOutagesTest {
 
     restart(centre.node(1));
 
-    expectOutage(centre, 30);
+    expectOutage(centre, 30, "node-1 can't vote until it hears from node-0");
   }
 
   @Test
@@ -32,7 +31,7 @@ class KnownOutagesTest {
     centre.node(1).kill();
     centre.node(0).start();
 
-    expectOutage(centre, 30);
+    expectOutage(centre, 30, "node-0 can't vote until it hears from node-1");
   }
 
   @Test
@@ -48,7 +47,7 @@ class KnownOutagesTest {
     restart(centre.node(3));
 
     // Longer than a seal stays in escrow.
-    expectOutage(centre, 130);
+    expectOutage(centre, 130, "node-1 can't vote until it hears from node-0");
   }
 
   private static void restart(Machine machine) {
@@ -56,9 +55,13 @@ class KnownOutagesTest {
     machine.start();
   }
 
-  private static void expectOutage(Datacentre centre, int seconds) throws Exception {
+  private static void expectOutage(Datacentre centre, int seconds, String wait) throws Exception {
     centre.runFor(seconds);
+    var status = centre.status();
+
+    assertThat(status.problems()).as("the dead node, and the wait").hasSizeLessThanOrEqualTo(2);
     KnownBug.expectFailure(
-        PROMISE, () -> assertThat(centre.status().unavailablePartitions()).as(PROMISE).isZero());
+        wait,
+        () -> assertThat(status.unavailablePartitions()).as("%s", status.problems()).isZero());
   }
 }

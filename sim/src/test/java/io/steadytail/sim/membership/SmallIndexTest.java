@@ -58,7 +58,9 @@ class SmallIndexTest {
     new Traffic(centre, 100);
     centre.runFor(30);
 
-    KnownBug.expectFailure("index is full", () -> assertThat(centre.status().problems()).isEmpty());
+    var problems = centre.status().problems();
+    assertThat(problems).hasSizeLessThan(2);
+    KnownBug.expectFailure("node-2's index is full", () -> assertThat(problems).isEmpty());
   }
 
   /** Each copy is whole, and still the cluster can't do its job. */

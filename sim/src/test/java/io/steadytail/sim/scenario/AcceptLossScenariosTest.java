@@ -165,6 +165,36 @@ class AcceptLossScenariosTest extends Scene {
 
   @Scenario
   void evenIfThatNewcomerIsSwappedInAndSiftsFirst() {
+    SimNode n = swapInTheLastHolder();
+    Gate rebuilds = stop(Gate.body(Body.ListChanges.class)).from(a, b);
+    Gate afterSift = stop(Gate.body(Body.ListChanges.class)).from(n);
+    cluster.operator().acceptLoss(List.of(a, b));
+    // No map has this swap, and a leader that heard of it could undo it before the sift.
+    await(() -> a.behind().getFirst().stage() != ShardStatus.Stage.WAITING_FOR_OPERATOR);
+    Gate reports = stop(Control.Present.class);
+    afterSift.awaitCatch();
+    pass(20);
+
+    assertThat(valueOn(n, "never held")).isNotNull();
+    List.of(rebuilds, afterSift, reports).forEach(Gate::lift);
+    await(() -> valueOn(a, "never held") != null);
+    List.of(a, b, c, n).forEach(node -> node.showReplicas(map -> map));
+  }
+
+  @Scenario
+  void orIfTheLeaderIsFreeToUndoThatSwap() {
+    SimNode n = swapInTheLastHolder();
+    Gate rebuilds = stop(Gate.body(Body.ListChanges.class)).from(a, b);
+    cluster.operator().acceptLoss(List.of(a, b));
+    pass(5000);
+
+    rebuilds.lift();
+
+    await(() -> valueOn(a, "never held") != null);
+    List.of(a, b, c, n).forEach(node -> node.showReplicas(map -> map));
+  }
+
+  private SimNode swapInTheLastHolder() {
     SimNode n = cluster.addNode();
     awaitWhole(n);
     createAfterAFloorThatOnlyCKnowsOf();
@@ -179,19 +209,7 @@ class AcceptLossScenariosTest extends Scene {
     showToAll(again, n);
     pass(500);
     showToAll(again.swapped(), n);
-    Gate rebuilds = stop(Gate.body(Body.ListChanges.class)).from(a, b);
-    Gate afterSift = stop(Gate.body(Body.ListChanges.class)).from(n);
-    cluster.operator().acceptLoss(List.of(a, b));
-    // No map has this swap, and a leader that heard of it could undo it before the sift.
-    await(() -> a.behind().getFirst().stage() != ShardStatus.Stage.WAITING_FOR_OPERATOR);
-    Gate reports = stop(Control.Present.class);
-    afterSift.awaitCatch();
-    pass(20);
-
-    assertThat(valueOn(n, "never held")).isNotNull();
-    List.of(rebuilds, afterSift, reports).forEach(Gate::lift);
-    await(() -> valueOn(a, "never held") != null);
-    List.of(a, b, c, n).forEach(node -> node.showReplicas(map -> map));
+    return n;
   }
 
   @Scenario

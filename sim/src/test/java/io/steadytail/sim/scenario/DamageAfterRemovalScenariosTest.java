@@ -42,6 +42,10 @@ class DamageAfterRemovalScenariosTest extends Scene {
     loseBothCopies();
     acceptLoss(a);
     acceptLoss(b);
+    // The command leaves the partition out of those orders, but an older release's does not.
+    var order = new LossOrder(3, Set.of(a.id()), Map.of(0, List.of()));
+    b.tellReplicas(replicas -> replicas.acceptLoss(order));
+    pass(3000);
 
     assertStillWaits();
     cluster.history().excuseLoss(KEY);

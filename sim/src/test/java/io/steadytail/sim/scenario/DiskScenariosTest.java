@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Damage, failing disks, full disks and cleaning (R9). */
 class DiskScenariosTest extends Scene {
@@ -207,6 +209,10 @@ class DiskScenariosTest extends Scene {
     await(b::hasStarted);
     cluster.operator().acceptLoss(List.of(a));
     pass(5000);
+    // The command leaves the partition out of that order, but an older release's does not.
+    var order = new LossOrder(2, Set.of(a.id()), Map.of(0, List.of()));
+    List.of(a, b, c).forEach(node -> node.tellReplicas(replicas -> replicas.acceptLoss(order)));
+    pass(3000);
 
     assertRefused(tryRead(b, c, KEY));
     noRepair.lift();

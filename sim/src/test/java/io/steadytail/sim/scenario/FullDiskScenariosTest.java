@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.client.Expiry;
 import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
@@ -92,6 +93,12 @@ class FullDiskScenariosTest extends RoundScene {
     fillEveryDisk();
 
     KnownBug.expectFailure("the deadline passed", () -> saved(tryRead(a, b, KEY)));
+
+    assertThat(b.count(Event.SETTLES)).as("requests to make the second copy").isPositive();
+    assertThat(valueOn(b, KEY)).isNotEqualTo(valueOn(a, KEY));
+    dataOf(b).heal();
+    await(() -> b.storeOf(0).trouble() == Trouble.NONE);
+    assertThat(saved(tryRead(a, b, KEY)).value()).as("with room on B").isEqualTo(valueOn(a, KEY));
   }
 
   private void putLargeOnlyOnA() {

@@ -22,6 +22,23 @@ class OldCopyScenariosTest extends Scene {
     List.of(a, b, c).forEach(SimNode::start);
     await(b::hasStarted);
     restart(b);
+
+    assertBWaitsForAnOperator();
+  }
+
+  @Scenario
+  void soDoCopiedFilesThatFirstStartedAlone() {
+    loseTheLastWrite();
+    b.noteCopiedFiles();
+    b.start();
+    pass(2000);
+    restart(b);
+    List.of(a, c).forEach(SimNode::start);
+
+    assertBWaitsForAnOperator();
+  }
+
+  private void assertBWaitsForAnOperator() {
     pass(5000);
 
     assertRefused(tryRead(b, c, KEY));

@@ -126,6 +126,21 @@ class SiftScenariosTest extends BehindScene {
   /** There will never be two good disks, so it must get as far as asking the operator. */
   @Scenario
   void aNewcomerKeepsWhatTheLastMemberLacksOnceTheLossIsAccepted() {
+    assertTheNewcomerOutlastsBAndC(this::awaitASeatedSpare);
+  }
+
+  @Scenario
+  void evenIfTwoOfTheMapsThreeSeatsAreLostToo() {
+    assertTheNewcomerOutlastsBAndC(NOTHING);
+  }
+
+  private void awaitASeatedSpare() {
+    List<Integer> founders = List.of(a.id(), b.id(), c.id());
+    awaitStatus(
+        status -> status.nodes().stream().anyMatch(it -> it.seat() && !founders.contains(it.id())));
+  }
+
+  private void assertTheNewcomerOutlastsBAndC(Runnable beforeTheDeaths) {
     SimNode n = addSpare();
     stopRepair();
     String value = putMissing(a, KEY);
@@ -136,12 +151,9 @@ class SiftScenariosTest extends BehindScene {
     restart(b);
     questions.awaitCatch();
     addSpare();
-    // Until a spare has the leaver's seat, the map would be lost too, and remove nobody.
-    List<Integer> founders = List.of(a.id(), b.id(), c.id());
-    awaitStatus(
-        status -> status.nodes().stream().anyMatch(it -> it.seat() && !founders.contains(it.id())));
+    beforeTheDeaths.run();
     List.of(b, c).forEach(SimNode::destroy);
-    List.of(b, c).forEach(cluster.operator()::remove);
+    var _ = cluster.operator().admin().remove(List.of(b.name(), c.name()));
     List.of(stall, questions, spread).forEach(Gate::lift);
     await(() -> n.behind().stream().anyMatch(it -> it.stage() == Stage.WAITING_FOR_OPERATOR));
     cluster.operator().acceptLoss(List.of(b, c));

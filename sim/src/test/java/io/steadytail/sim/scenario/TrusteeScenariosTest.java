@@ -195,6 +195,7 @@ class TrusteeScenariosTest extends Scene {
     assertWaitsAndVouchFor(b, a);
 
     assertThat(saved(finish(client.get(KEY, true, PATIENT, NOTHING))).value()).isEqualTo(value);
+    awaitWhole(b, c);
   }
 
   @Scenario
