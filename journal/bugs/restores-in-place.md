@@ -34,3 +34,11 @@ Renewing `origin` more often would shorten the minute. Only a new file in every 
 A folder without `origin` whose files all have new times passes too, as does a new file with a new time that the ledger lacks.
 
 A tester (a model) of this fix read a false copy in it. If the clock had been set back since the link was last touched, a change of owner after a crash went unrecognised, and looked like a restore. Any other time now counts as a change (`norDoesOneAfterTheClockWasSetBack`).
+
+The same tester showed three more on real processes. They are open, with tests that are expected to fail.
+
+| What happens | Why the obvious cure was not taken |
+|---|---|
+| `tar --atime-preserve` reads a running node's files, and it crashes within the minute. Its folder counts as a copy, which it did not in 0.4.0 | Noting each touch while the node runs would also excuse a restore that is made just before the node is killed |
+| `chown -R` before a restore hides it too | Excusing only the touches of that moment needs a bound on how long `chown -R` takes |
+| 0.4.0 takes the mark of a full disk for a copy's | A mark in a second file would vanish with a restore from before the disk filled |

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.steadytail.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,6 +90,16 @@ class OriginTest {
     assertThat(Origin.isCopy(copy)).isTrue();
     Origin.markAsCopy(full);
     assertThat(Origin.isCopy(full)).isTrue();
+  }
+
+  /** An open bug: release 0.4.0, which a node may go back to, takes an empty mark for a copy's. */
+  @Test
+  void andPassesWithThePreviousRelease() throws Exception {
+    Path mark = Files.createFile(dir.resolve(Origin.FILE));
+
+    var _ = Origin.markWithoutText(mark);
+
+    KnownBug.expectFailure("the mark", () -> assertThat(mark).as("the mark").isNotEmptyFile());
   }
 
   @Test
