@@ -57,6 +57,21 @@ class StandbyScenariosTest extends StandbyScene {
   }
 
   @Scenario
+  void aKeyWhoseLifeIsExtendedStaysInTheStandby() throws Exception {
+    Job mirror = markAndMirror();
+    done(inEast.put(KEY, 1, 0, new Expiry.After(1500)));
+    regions.awaitCaughtUp(west);
+    mirror.loop.pause();
+    done(inEast.put(KEY, 1));
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+    pass(2000);
+
+    KnownBug.expectFailure(
+        "never expired",
+        () -> assertThat(done(inWest.get(KEY))).as("never expired at the source").isEqualTo(1));
+  }
+
+  @Scenario
   void aLifeThatWasExtendedReachesTheStandbyEvenAfterTheOldOneHasEndedThere() {
     Job mirror = markAndMirror();
     extendALifeBehind(mirror);
