@@ -26,4 +26,18 @@ That does not help if the only node that is left missed a switch. It can't know 
 
 **Cost.** After such a loss, the primary needs `standby open`, even if its role was right.
 
-**What remains.** A change of role leaves no trace if every node that heard of it loses its whole folder, or its data within seconds. If it was the cluster's first, and no mirror has read the cluster, the disks are those of an ordinary primary.
+## Two gaps in that
+
+**Found by** an independent tester (a model), by reading, and then shown in the simulator.
+
+**Cause.** Nodes noted a role some seconds after the command had ended, so a quick loss of their data took a cluster's first role. And a [loss by forced adoption](forced-adoption-records-no-loss.md) has no order, so copies from before a switch came back as a second primary.
+
+**Fix.** A shard takes a claim of the first generation only once its node has a `role` file. Later changes need not wait, since any such file closes a primary after the loss.
+A replica that records a forced loss closes its partition by the same rule (`WriteGate.inDoubt`), going by its own gate and consumers.
+
+**Tests.** `aFirstRoleOutlastsALossThatFollowsAtOnce`, `forcedCopiesFromBeforeASwitchOpenNoSecondPrimary` and `forcedCopiesOfAClusterThatNeverHadARoleTakeWrites`.
+
+**Cost.** A first change of role takes one more save, and waits while the `control` folders have no room for the file. A primary with a standby needs `standby open` after a forced adoption, even if its copies were current.
+
+**What remains.** Disks that never saw a role or a mirror are those of an ordinary primary, which must open. `aFirstRoleOutlastsEveryDiskThatKnewOfIt` and `forcedCopiesFromBeforeTheFirstMirrorOpenNoSecondPrimary` are expected to fail.
+A forced copy also opens if its cluster never changed its role, and it was made after a mirror's hold had run out.

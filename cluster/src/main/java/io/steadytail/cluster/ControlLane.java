@@ -15,6 +15,7 @@ import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Disk;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Follow;
 import io.steadytail.protocol.map.MapDelta;
@@ -122,6 +123,13 @@ public final class ControlLane implements Receiver {
   public void onMoveDone(int partition, int epoch) {
     if (participant != null) {
       participant.condition().onMoveDone(partition, epoch);
+    }
+  }
+
+  /** Hears from a shard of a claim for the cluster's first change of role. */
+  public void keepRole(WriteGate claim, Runnable saved) {
+    if (participant != null) {
+      participant.role().keep(claim, saved);
     }
   }
 

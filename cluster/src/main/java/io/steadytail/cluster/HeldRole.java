@@ -28,6 +28,7 @@ final class HeldRole {
 
   private final List<Runnable> waiting = new ArrayList<>();
   private boolean loaded;
+  private boolean exists;
   private Saved newest = Saved.NONE;
 
   HeldRole(Site site) {
@@ -43,20 +44,42 @@ final class HeldRole {
         shards.stream()
             .flatMap(shard -> shard.feedLagMillis().keySet().stream())
             .anyMatch(FeedMessage.Hold::isOfMirror);
-    Saved next = newest.with(new Saved(gate, mirrored));
+    add(new Saved(gate, mirrored));
+  }
+
+  /** An older file will do, since any file makes {@link #afterLoss} close a primary. */
+  void keep(WriteGate claim, Runnable saved) {
+    add(new Saved(claim, false));
+    whenLoaded(
+        () -> {
+          if (exists) {
+            saved.run();
+          } else {
+            file.whenSaved(saved);
+          }
+        });
+  }
+
+  private void add(Saved news) {
+    Saved next = newest.with(news);
     if (!next.equals(newest)) {
       newest = next;
-      whenLoaded(() -> file.save(newest));
+      whenLoaded(this::save);
     }
+  }
+
+  private void save() {
+    file.save(newest);
+    file.whenSaved(() -> exists = true);
   }
 
   /**
    * The gate for the partitions of an accepted loss. If that is all of them, the nodes that are
-   * left may have missed a switch. So a primary that has had a standby or another role is closed,
-   * by a gate that any real change of role outranks.
+   * left may have missed a switch.
    */
   void afterLoss(boolean ofEveryPartition, Consumer<WriteGate> done) {
-    whenLoaded(() -> done.accept(gateAfterLoss(ofEveryPartition)));
+    whenLoaded(
+        () -> done.accept(ofEveryPartition ? newest.gate.inDoubt(newest.mirrored) : newest.gate));
   }
 
   /** Most clusters never need the file. */
@@ -71,17 +94,10 @@ final class HeldRole {
           saved -> {
             newest = saved == null ? newest : newest.with(saved);
             loaded = true;
+            exists = saved != null;
             waiting.forEach(Runnable::run);
             waiting.clear();
           });
     }
-  }
-
-  private WriteGate gateAfterLoss(boolean ofEveryPartition) {
-    boolean inDoubt =
-        ofEveryPartition
-            && !newest.equals(Saved.NONE)
-            && newest.gate.role() == WriteGate.Role.PRIMARY;
-    return inDoubt ? newest.gate.closed() : newest.gate;
   }
 }

@@ -112,6 +112,10 @@ final class Participant {
     return lease;
   }
 
+  HeldRole role() {
+    return role;
+  }
+
   Condition condition() {
     return condition;
   }

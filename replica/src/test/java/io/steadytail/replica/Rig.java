@@ -10,6 +10,7 @@ import io.steadytail.core.disk.Completion;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.LsmStore;
 import io.steadytail.engine.WritableStore;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.DiskNumber;
 import io.steadytail.protocol.map.Member;
@@ -262,6 +263,11 @@ final class Rig {
     @Override
     public void ready(int partition, int epoch) {
       moveReports.add("ready " + epoch);
+    }
+
+    @Override
+    public void keepRole(WriteGate claim, Runnable saved) {
+      saved.run();
     }
 
     @Override

@@ -71,6 +71,14 @@ public record WriteGate(
     return closedIn(generation + 2 * GENERATION_SPAN);
   }
 
+  /**
+   * What to go on with, if a loss may have taken a later gate. A primary that has had a mirror or
+   * another role may have missed a switch. It is closed, by a gate that any real change outranks.
+   */
+  public WriteGate inDoubt(boolean mirrored) {
+    return role == Role.PRIMARY && (mirrored || !equals(FIRST)) ? closed() : this;
+  }
+
   private WriteGate closedIn(long next) {
     return new WriteGate(next, next, Role.CLOSED, NO_SOURCE, 0, lastStandby);
   }

@@ -540,7 +540,11 @@ public final class CatchUp {
   private void becomeWhole(Plan plan) {
     boolean rebuilt = state.isBad();
     boolean afterLoss = rules().isAfterLoss(plan, round.pulled());
-    long mark = Math.max(partition.accepted.held().mark(), rules().forcedMark(round.pulled()));
+    long forcedMark = rules().forcedMark(round.pulled());
+    long mark = Math.max(partition.accepted.held().mark(), forcedMark);
+    if (afterLoss && forcedMark > 0) {
+      partition.inherit(state.watermarks().gateInDoubt());
+    }
     if (afterLoss || (rebuilt && rules().isAccepted(shard.self()))) {
       partition.inherit(AcceptedLoss.ceilingAfter(mark));
     }

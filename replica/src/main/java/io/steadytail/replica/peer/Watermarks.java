@@ -1,5 +1,6 @@
 package io.steadytail.replica.peer;
 
+import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.WriteGate;
 
 /**
@@ -31,6 +32,15 @@ public record Watermarks(
 
   public static Watermarks of(WriteGate gate) {
     return new Watermarks(gate, 0, 0, AcceptedLoss.NONE, Consumers.NONE);
+  }
+
+  /** To be inherited by a copy that may be from before a switch. */
+  public Watermarks gateInDoubt() {
+    return of(
+        gate.inDoubt(
+            consumers.holds().stream()
+                .map(Consumers.Hold::name)
+                .anyMatch(FeedMessage.Hold::isOfMirror)));
   }
 
   public Watermarks inheriting(Watermarks peer) {

@@ -18,6 +18,7 @@ import io.steadytail.engine.MemoryBudget;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.feed.FeedCodec;
 import io.steadytail.protocol.feed.MirroredCodec;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapCodec;
 import io.steadytail.protocol.map.MapSource;
@@ -410,6 +411,11 @@ public final class Node {
     @Override
     public void ready(int partition, int epoch) {
       copied(partition, epoch);
+    }
+
+    @Override
+    public void keepRole(WriteGate claim, Runnable saved) {
+      loop.execute(() -> requireNonNull(controlLane).keepRole(claim, saved));
     }
 
     @Override

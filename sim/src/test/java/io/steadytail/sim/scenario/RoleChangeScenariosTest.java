@@ -17,9 +17,12 @@ import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.KnownBug;
+import io.steadytail.testkit.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Commands that change roles, while they stall, overlap or meet a restart. */
 class RoleChangeScenariosTest extends StandbyScene {
@@ -192,6 +195,87 @@ class RoleChangeScenariosTest extends StandbyScene {
     lose(east, others);
 
     assertRefusesWrites(inEast);
+  }
+
+  @Scenario
+  void aFirstRoleOutlastsALossThatFollowsAtOnce() {
+    regions.start(east, west, Roles::mark).await();
+
+    lose(west, west.members());
+
+    assertRefusesWrites(inWest);
+  }
+
+  /** A limit: the disks that are left are those of a cluster on which no command ever ran. */
+  @Scenario
+  void aFirstRoleOutlastsEveryDiskThatKnewOfIt() throws Exception {
+    List<SimNode> aware = List.of(east.withId(1), east.withId(2));
+    east.withId(3).crash();
+    Runnable forget = copy(aware.stream().map(node -> node.disks().getFirst()));
+    regions.start(east, Roles::close).await();
+    aware.forEach(SimNode::crash);
+    forget.run();
+    east.withId(3).start();
+
+    lose(east, aware);
+
+    KnownBug.expectFailure(
+        "PRIMARY", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED));
+  }
+
+  @Scenario
+  void forcedCopiesFromBeforeASwitchOpenNoSecondPrimary() {
+    Job mirror = markAndMirror();
+    pass(1000);
+    Runnable putBack = copyTheSource();
+    swap(east, west).await();
+    mirror.kill();
+
+    adoptByForce(putBack);
+
+    assertRefusesWrites(inEast);
+    regions.start(east, Roles::open).await();
+    done(inEast.put(KEY, 1));
+  }
+
+  @Scenario
+  void forcedCopiesOfAClusterThatNeverHadARoleTakeWrites() {
+    adoptByForce(copyTheSource());
+
+    assertThat(survey(east).gate()).isEqualTo(WriteGate.FIRST);
+  }
+
+  /** A limit: the copies are those of the scenario above. */
+  @Scenario
+  void forcedCopiesFromBeforeTheFirstMirrorOpenNoSecondPrimary() throws Exception {
+    Runnable putBack = copyTheSource();
+    Job mirror = markAndMirror();
+    swap(east, west).await();
+    mirror.kill();
+
+    adoptByForce(putBack);
+
+    KnownBug.expectFailure(
+        "PRIMARY", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED));
+  }
+
+  private Runnable copyTheSource() {
+    return copy(east.members().stream().flatMap(node -> node.disks().stream()));
+  }
+
+  /** Returns what puts the copies back. */
+  private static Runnable copy(Stream<SimDisk> disks) {
+    var copies = disks.map(disk -> Map.entry(disk, disk.snapshot())).toList();
+    return () -> copies.forEach(copy -> copy.getKey().rollBack(copy.getValue()));
+  }
+
+  private void adoptByForce(Runnable putBack) {
+    List<SimNode> nodes = east.members();
+    nodes.forEach(SimNode::crash);
+    putBack.run();
+    nodes.forEach(SimNode::vouchForFiles);
+    nodes.forEach(SimNode::start);
+    regions.world.await(() -> nodes.stream().allMatch(SimNode::isWhole));
   }
 
   @Scenario
