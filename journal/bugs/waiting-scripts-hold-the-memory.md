@@ -8,8 +8,11 @@
 
 **Fix.** Values under read-only scripts may take 8 MiB of that memory, and further scripts wait in a line of their own (`Admission`). Values of up to 1 KiB pass it.
 
-**Test.** `ScriptsTest.alsoIfTheScriptsThatWaitHaveReadLargeValues`.
+**That was incomplete,** as another tester (a model) showed with replies of 20 KB, also on 0.4.0. A script whose reply passes 16 KiB runs again with 2 MiB kept for it, and a dozen of those held all the memory.
+They now share 12 MiB in a third line, whether they write or not. In the values' line, four of them would have made every script with a value of over 1 KiB wait.
 
-**Cost.** A script that finds those 8 MiB taken reads its value twice.
+**Tests.** `ScriptsTest.alsoIfTheScriptsThatWaitHaveReadLargeValues` and `orHaveLongReplies`.
+
+**Cost.** A script that finds those 8 MiB taken reads its value twice. A loop runs six scripts with long replies at once, not twelve.
 
 **Not done.** Transactions that write, have a script and return values still share their line with `GETEX` and its kin, as in 0.4.0.

@@ -39,6 +39,9 @@ final class Admission {
   /** The part of the memory that the values under read-only scripts may take. */
   private static final long SCRIPT_BYTES = 8 << 20;
 
+  /** The part of the memory that may be kept for scripts' long replies. */
+  private static final long LONG_REPLY_BYTES = 12 << 20;
+
   private static final long RESERVE_FOR_SMALL_BYTES = 16 << 20;
   private static final long HARD_LIMIT_BYTES = 96 << 20;
   private static final long INPUT_BYTES = 64 << 20;
@@ -69,6 +72,9 @@ final class Admission {
 
   /** A script can wait a second for Lua, which must not make other commands wait for memory. */
   private final Line scripts = new Line(SCRIPT_BYTES);
+
+  /** Each of these takes megabytes, so other scripts must not wait behind them either. */
+  private final Line longReplies = new Line(LONG_REPLY_BYTES);
 
   private final Line memory = new Line(MEMORY_BYTES);
   private final BufferBudget buffers = new BufferBudget(HARD_LIMIT_BYTES);
@@ -228,14 +234,27 @@ final class Admission {
 
     @Override
     public boolean mayHoldForScript(int bytes) {
-      return (scripts.freeBytes() > 0 && (line == memory || scripts.isNext(this)))
-          || await(scripts, bytes);
+      return mayHoldIn(scripts, bytes);
+    }
+
+    private boolean mayHoldIn(Line part, int bytes) {
+      return (part.freeBytes() > 0 && (line == memory || part.isNext(this))) || await(part, bytes);
     }
 
     @Override
     public void holdForScript(int moreBytes) {
       scripts.hold(moreBytes);
       served(moreBytes > 0 ? TURN_BYTES : 0);
+    }
+
+    @Override
+    public boolean mayHoldForLongReply(int bytes) {
+      return mayHoldIn(longReplies, bytes);
+    }
+
+    @Override
+    public void holdForLongReply(int moreBytes) {
+      longReplies.hold(moreBytes);
     }
 
     @Override
@@ -292,7 +311,9 @@ final class Admission {
       if (patience == null) {
         failuresBefore = asideFailures;
         long shares =
-            next == memory || next == scripts ? Math.ceilDiv(heldBytes + bytes, SMALL_BYTES) : 1;
+            next == memory || next == scripts || next == longReplies
+                ? Math.ceilDiv(heldBytes + bytes, SMALL_BYTES)
+                : 1;
         bePatient(patienceNanos * Math.clamp(shares, 1, 64), next == aside ? MAX_EXTENSIONS : 0);
       }
       return false;
@@ -339,7 +360,7 @@ final class Admission {
         beforeRefusing(
             line == memory
                 ? "memory"
-                : line == work || line == scripts ? "other commands" : "other writes");
+                : line == writes || line == aside ? "other writes" : "other commands");
       }
       if (refuse || !stoppedThisTurn) {
         stopWaiting();
@@ -372,7 +393,7 @@ final class Admission {
     }
 
     boolean awaitsMuchMemory() {
-      return line == memory && wantedBytes > SMALL_BYTES;
+      return (line == memory || line == longReplies) && wantedBytes > SMALL_BYTES;
     }
 
     boolean nearsTheHardLimit() {

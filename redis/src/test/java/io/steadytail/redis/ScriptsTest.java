@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -250,6 +251,43 @@ class ScriptsTest {
     }
     for (Client each : waiting) {
       assertThat(each.reply()).isEqualTo(":" + large.length());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EVAL_RO", "EVAL"})
+  void orHaveLongReplies(String eval) throws Exception {
+    server.loop.execute(() -> server.front.setPatience(Duration.ofHours(1)));
+    var overflowed = new AtomicInteger();
+    var luaIsFree = new CompletableFuture<Boolean>();
+    Interpreter holdsSecondRuns =
+        (job, loop, then) -> {
+          Runnable run =
+              () ->
+                  MemoryOperations.SCRIPTS.run(
+                      job, loop, then.andThen(_ -> overflowed.incrementAndGet()));
+          if (((Command.Script) job.commands().getFirst()).replyBytes()
+              < Command.Script.MAX_REPLY_BYTES) {
+            run.run();
+          } else {
+            var _ = luaIsFree.thenRunAsync(run, loop::execute);
+          }
+        };
+    server.readingScripts = holdsSecondRuns;
+    server.store.scripts = holdsSecondRuns;
+    List<Client> waiting = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      waiting.add(server.connect());
+      waiting.getLast().send(Client.framed(eval, "return ('x'):rep(20000)", "1", "k" + i));
+    }
+    eventually(() -> assertThat(overflowed).hasValue(20));
+
+    assertThat(server.onLoop(server.front::heldBytes)).isLessThan(16 << 20);
+    assertThat(client.call("SET", "large", "v".repeat(1 << 20))).isEqualTo("+OK");
+
+    luaIsFree.complete(true);
+    for (Client each : waiting) {
+      assertThat(each.reply()).hasSize(20_000);
     }
   }
 

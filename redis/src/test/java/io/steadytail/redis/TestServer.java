@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
@@ -59,9 +60,12 @@ final class TestServer implements AutoCloseable {
   /** The other nodes that say that they have any client which is asked about. */
   final Set<Integer> nodesWithTheClient = ConcurrentHashMap.newKeySet();
 
+  /** What runs the scripts that only read. */
+  volatile Interpreter readingScripts = MemoryOperations.SCRIPTS;
+
   final Instance instance =
       new Instance(
-          MemoryOperations.SCRIPTS,
+          (job, on, then) -> readingScripts.run(job, on, then),
           (node, _) ->
               CompletableFuture.completedFuture(
                   nodesWithTheClient.contains(node.id()) ? List.of(node.id()) : List.of()));

@@ -40,6 +40,9 @@ public abstract sealed class Call
   /** What it counts for among the values under scripts, while it runs. */
   int scriptBytes;
 
+  /** The same among scripts' long replies. */
+  int longReplyBytes;
+
   /** The replies to the commands just before it, if there is nothing else to those. */
   @Nullable PackedReplies earlier;
 
@@ -206,6 +209,11 @@ public abstract sealed class Call
   /** The size of the value that it would keep while it waits for Lua, as far as it knows. */
   int bytesForScript() {
     return 0;
+  }
+
+  /** Once it is postponed, whether its room is for a reply that must wait for Lua. */
+  boolean awaitsLongReply() {
+    return false;
   }
 
   /** How many keys it works on. */

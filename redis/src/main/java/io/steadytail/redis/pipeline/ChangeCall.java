@@ -106,6 +106,11 @@ public final class ChangeCall extends Call {
   }
 
   @Override
+  boolean awaitsLongReply() {
+    return hasScript;
+  }
+
+  @Override
   boolean takeAlong(Call next) {
     if (!(next instanceof ChangeCall rider)
         || !Arrays.equals(rider.keys[0], keys[0])

@@ -178,6 +178,7 @@ public final class Pipeline {
 
   private void endWork(Call call) {
     countForScript(call, 0);
+    countForLongReply(call, 0);
     if (call.workBytes > 0) {
       room.work(call.writes, -call.workBytes);
       writes.count(call.writes ? -call.weight() : 0);
@@ -193,7 +194,9 @@ public final class Pipeline {
         && head.waitsForHead
         && (!head.alone || room.mayWork(head.writes, true))
         && (head.bytesForScript() == 0 || room.mayHoldForScript(head.bytesForScript()))
+        && (!head.awaitsLongReply() || room.mayHoldForLongReply(head.reservedBytes))
         && room.takeOrQueue(head.reservedBytes)) {
+      countForLongReply(head, head.awaitsLongReply() ? head.reservedBytes : 0);
       countForScript(head, head.bytesForScript());
       count(head, head.reservedBytes);
       head.waitsForHead = false;
@@ -462,6 +465,13 @@ public final class Pipeline {
     if (bytes != call.scriptBytes) {
       room.holdForScript(bytes - call.scriptBytes);
       call.scriptBytes = bytes;
+    }
+  }
+
+  private void countForLongReply(Call call, int bytes) {
+    if (bytes != call.longReplyBytes) {
+      room.holdForLongReply(bytes - call.longReplyBytes);
+      call.longReplyBytes = bytes;
     }
   }
 

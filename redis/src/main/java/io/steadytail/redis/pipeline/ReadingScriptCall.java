@@ -33,6 +33,7 @@ public final class ReadingScriptCall extends Call {
   private final Loop loop;
   private boolean hasRoom;
   private int valueBytes;
+  private int replyBytes;
 
   /** It takes one key or none. */
   public ReadingScriptCall(byte[][] keys, Atom atom, Interpreter interpreter, Loop loop) {
@@ -75,7 +76,13 @@ public final class ReadingScriptCall extends Call {
 
   @Override
   int bytesForScript() {
-    return valueBytes > UNCOUNTED_VALUE_BYTES ? valueBytes : 0;
+    return valueBytes > UNCOUNTED_VALUE_BYTES && !awaitsLongReply() ? valueBytes : 0;
+  }
+
+  /** That room includes its value's. */
+  @Override
+  boolean awaitsLongReply() {
+    return replyBytes > 0;
   }
 
   @Override
@@ -105,11 +112,12 @@ public final class ReadingScriptCall extends Call {
     if (pipeline.holdForScript(this, valueBytes)) {
       run(pipeline, keys[0], read.found(), read.nowMillis());
     } else {
-      postpone(pipeline, 0, 0);
+      postpone(pipeline, 0, replyBytes);
     }
   }
 
-  private void postpone(Pipeline pipeline, int freedBytes, int replyBytes) {
+  private void postpone(Pipeline pipeline, int freedBytes, int bytesForReply) {
+    replyBytes = bytesForReply;
     pipeline.settle(this, -freedBytes);
     pipeline.postpone(this, valueBytes + replyBytes);
   }

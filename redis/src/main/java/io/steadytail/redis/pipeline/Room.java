@@ -23,6 +23,12 @@ public interface Room {
   /** Counts a script's value in, and out by a negative amount. */
   void holdForScript(int moreBytes);
 
+  /** Whether a script may take memory for a long reply, or else waits in line. */
+  boolean mayHoldForLongReply(int bytes);
+
+  /** Counts that memory in, and out by a negative amount. */
+  void holdForLongReply(int moreBytes);
+
   /** Whether a command may start, or else waits in line. One that is alone passes the pipelines. */
   boolean mayWork(boolean writing, boolean alone);
 

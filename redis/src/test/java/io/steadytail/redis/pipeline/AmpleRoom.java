@@ -43,6 +43,14 @@ public final class AmpleRoom implements Room {
   public void holdForScript(int moreBytes) {}
 
   @Override
+  public boolean mayHoldForLongReply(int bytes) {
+    return true;
+  }
+
+  @Override
+  public void holdForLongReply(int moreBytes) {}
+
+  @Override
   public void setAside(int bytes) {}
 
   @Override
