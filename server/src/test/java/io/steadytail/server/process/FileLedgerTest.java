@@ -315,6 +315,24 @@ class FileLedgerTest {
         "noticed", () -> assertThat(found).as("noticed").isEqualTo(Provenance.COPIED));
   }
 
+  /** The folder is just like a complete copy for which an operator has deleted that file. */
+  @Test
+  void aBackupWithoutItsOriginWhoseFilesGetNewTimes() throws Exception {
+    Files.write(shard.resolve("manifest-a"), new byte[] {5, 0, 0, 0});
+    write("log-1");
+    mark();
+    List<Path> backups = List.of(backUp("manifest-a"), backUp("log-1"), backUp(FileLedger.FILE));
+    write("log-1");
+
+    Files.delete(shard.resolve(Origin.FILE));
+    for (Path backup : backups) {
+      Files.copy(backup, shard.resolve(backup.getFileName()), REPLACE_EXISTING);
+    }
+
+    Provenance found = folder.provenance();
+    KnownBug.expectFailure("noticed", () -> assertThat(found.isCopy()).as("noticed").isTrue());
+  }
+
   private void changeOwner() throws Exception {
     letTheClockTick();
     try (var files = Files.walk(dir.resolve("node"))) {
