@@ -191,9 +191,12 @@ final class Condition {
     NavigableSet<Integer> behind = new TreeSet<>();
     disputes.forEach(dispute -> behind.add(dispute.partition()));
     NavigableSet<Integer> starved = new TreeSet<>();
+    NavigableSet<Integer> awaitingSpare = new TreeSet<>();
     for (Behind each : shards.stream().flatMap(shard -> shard.behind().stream()).toList()) {
       if (each.stage() == ShardStatus.Stage.SHORT_OF_ROOM) {
         starved.add(each.partition());
+      } else if (awaitsASpare(each)) {
+        awaitingSpare.add(each.partition());
       } else if (holdsUpMoves(each)) {
         behind.add(each.partition());
       }
@@ -223,7 +226,8 @@ final class Condition {
         outlook != null && maps.failsToSave(outlook.mapVersion()),
         !maps.identity().hasLatestDisk(),
         newerMap(),
-        untoldGraceMillis);
+        untoldGraceMillis,
+        awaitingSpare.isEmpty() ? null : awaitingSpare);
   }
 
   private void logSickness(Trouble now) {
@@ -244,12 +248,15 @@ final class Condition {
     return own.digest() == outlook.mapDigest() && !maps.isRivalled() ? null : own.version() + 1;
   }
 
+  /** Such a copy never catches up, so only a newcomer can make a quorum. */
+  private boolean awaitsASpare(Behind copy) {
+    Placement placement = maps.current().placements().get(copy.partition());
+    return copy.stage() == ShardStatus.Stage.SET_ASIDE
+        && placement.members().stream().anyMatch(maps.current()::isRemoved);
+  }
+
   private boolean holdsUpMoves(Behind copy) {
     Placement placement = maps.current().placements().get(copy.partition());
-    if (copy.stage() == ShardStatus.Stage.SET_ASIDE
-        && placement.members().stream().anyMatch(maps.current()::isRemoved)) {
-      return false; // It never catches up, so only a newcomer can make a quorum.
-    }
     return !copy.stage().takesNoVote() || placement.voters().contains(maps.identity().id());
   }
 

@@ -187,9 +187,13 @@ final class Attendance {
     return note != null && note.starved().contains(partition);
   }
 
-  /** Whether one of these members is behind, be it by its own word or by another's. */
+  /**
+   * Whether one of these members is behind, be it by its own word or by another's. One that awaits
+   * a spare does not count, since it never catches up.
+   */
   boolean isAnyBehind(List<Integer> members, int partition) {
     return members.stream()
+        .filter(node -> !awaitsASpare(node, partition))
         .anyMatch(
             node ->
                 isBehind(node, partition)
@@ -241,6 +245,12 @@ final class Attendance {
     if (standing != null && !standing.everHeard && silence(node).toMillis() < millis) {
       standing.owedSinceNanos = loop.nowNanos() - Duration.ofMillis(millis).toNanos();
     }
+  }
+
+  private boolean awaitsASpare(int node, int partition) {
+    Note note = note(node);
+    Set<Integer> partitions = note == null ? null : note.awaitingSpare();
+    return partitions != null && partitions.contains(partition);
   }
 
   private boolean leavesOut(int reporter, int member, int partition) {

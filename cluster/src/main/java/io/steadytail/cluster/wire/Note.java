@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param newerMap a version that the leader's map must reach for this node to follow it, if the
  *     roll's was too low
  * @param graceMillis what the last roll told of {@link Outlook#graceMillis}, if this one lacks it
+ * @param awaitingSpare partitions whose copy is set aside there, while another member is removed
  */
 public record Note(
     int node,
@@ -47,7 +48,8 @@ public record Note(
     boolean failsToSave,
     boolean unnumbered,
     @JsonSetter(nulls = Nulls.SET) @Nullable Long newerMap,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Long graceMillis) {
+    @JsonSetter(nulls = Nulls.SET) @Nullable Long graceMillis,
+    @JsonSetter(nulls = Nulls.SET) @Nullable NavigableSet<Integer> awaitingSpare) {
   public boolean saysNothing() {
     return !unfit
         && !sick
@@ -62,6 +64,7 @@ public record Note(
         && !lacksMap
         && !unnumbered
         && newerMap == null
-        && graceMillis == null;
+        && graceMillis == null
+        && awaitingSpare == null;
   }
 }

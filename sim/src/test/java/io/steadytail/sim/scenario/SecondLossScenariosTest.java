@@ -126,6 +126,28 @@ class SecondLossScenariosTest extends Scene {
   }
 
   @Scenario
+  void alsoIfTheThirdMemberHasSealedThatCopyOut() {
+    rollBack(a, giveUpAnUnsealedDiskOfA());
+    await(() -> isAt(a, Stage.SET_ASIDE));
+    awaitSeal(b, c);
+    String sealed = put("sealed");
+    c.crash();
+    cluster.operator().remove(c);
+    await(() -> cluster.map().isRemoved(c.id()));
+
+    n = cluster.addNode();
+
+    await(() -> isAt(n, Stage.WAITING_FOR_OPERATOR));
+    cluster.operator().acceptLoss(List.of(a, c));
+    await(() -> placement().members().contains(n.id()));
+    awaitWhole(b, n);
+    assertThat(read(b, n, "sealed")).isEqualTo(sealed);
+    assertBGoesOnWithoutA();
+    awaitWhole(a, b, n);
+    assertEveryPairReads("sealed", sealed);
+  }
+
+  @Scenario
   void norIsOneThatRemembersAStillEarlierLoss() {
     goThroughAnEarlierLoss();
     leaveOnlyAnUnsealedGivenUpDiskAndRemovedC();
