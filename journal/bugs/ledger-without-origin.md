@@ -1,6 +1,6 @@
 # A restored folder with a ledger but no `origin` passes for the original
 
-**Found by** a reviewer (a model) of the guarantees, by reading.
+**Found by** a reviewer (a model) of the guarantees, by reading. It was then shown on real processes.
 
 **How it shows.** A backup lacks `origin`, and its files get new times when they are put back. The folder counts as vouched for, and so as a snapshot. That loses writes if a second disk is lost.
 

@@ -333,6 +333,38 @@ class FileLedgerTest {
     KnownBug.expectFailure("noticed", () -> assertThat(found.isCopy()).as("noticed").isTrue());
   }
 
+  @Test
+  void aChangeOfOwnerBeforeABackupIsWrittenInPlace() throws Exception {
+    folder.provenance();
+    run();
+    mark();
+    Path backup = backUp("log-1");
+    write("log-1");
+
+    changeOwner();
+    letTheClockTick();
+    writeInPlace(backup);
+
+    Provenance found = folder.provenance();
+    KnownBug.expectFailure(
+        "noticed", () -> assertThat(found).as("noticed").isEqualTo(Provenance.COPIED));
+  }
+
+  /** As {@code tar --atime-preserve} does to the files that it reads. */
+  @Test
+  void aTimeOfAccessThatIsSetBeforeACrash() throws Exception {
+    folder.provenance();
+    run();
+    mark();
+    letTheClockTick();
+
+    Path log = shard.resolve("log-1");
+    Files.setAttribute(log, "lastAccessTime", Files.getAttribute(log, "lastAccessTime"));
+
+    Provenance found = folder.provenance();
+    KnownBug.expectFailure("sound", () -> assertThat(found).as("sound").isEqualTo(Provenance.OWN));
+  }
+
   private void changeOwner() throws Exception {
     letTheClockTick();
     try (var files = Files.walk(dir.resolve("node"))) {
