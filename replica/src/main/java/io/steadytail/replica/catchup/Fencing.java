@@ -70,7 +70,10 @@ final class Fencing {
         partition.adopt(fence);
         succeed(new Plan(List.of(source), fence.rank(), true, List.of(), Map.of()));
       }
-      case Decision.NewTerm term when partition.incarnation.mayDieSoon() && areBothWell(term) ->
+      case Decision.NewTerm term
+          when partition.incarnation.mayDieSoon()
+              && areBothWell(term)
+              && answered.values().stream().anyMatch(peer -> peer.presence().shortOfRoom()) ->
           // Each fence would end their seal, and with it their purge (R7).
           waitFor(List.of());
       case Decision.NewTerm term -> {

@@ -164,7 +164,8 @@ public final class OwnIncarnation {
         (!fenced || stalled) && partition.sources().stream().anyMatch(this::isLongSilent),
         partition.reservations.proven(),
         partition.accepted.held(),
-        partition.shard.store().replication().pulsesHeard(opening));
+        partition.shard.store().replication().pulsesHeard(opening),
+        partition.shard.isShortOfRoom());
   }
 
   public boolean isLongSilent(int node) {

@@ -70,6 +70,11 @@ public record ShardContext(
         new Turns(loop, 8));
   }
 
+  /** Whether the index is so full that purging waits for neither a third member nor a consumer. */
+  public boolean isShortOfRoom() {
+    return store().indexShare() >= settings().pairPurgesAt();
+  }
+
   public long now() {
     return loop.nowNanos();
   }

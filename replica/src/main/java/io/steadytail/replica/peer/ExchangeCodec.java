@@ -120,7 +120,8 @@ final class ExchangeCodec {
             .setSetAside(presence.setAside())
             .setUnheard(presence.unheard())
             .setProven(presence.proven())
-            .setPulsesHeard(presence.pulsesHeard());
+            .setPulsesHeard(presence.pulsesHeard())
+            .setShortOfRoom(presence.shortOfRoom());
     Acceptance acceptance = presence.acceptance();
     if (acceptance.mark() > 0) {
       out.setAcceptance(write(acceptance));
@@ -154,6 +155,7 @@ final class ExchangeCodec {
         presence.getUnheard(),
         presence.getProven(),
         presence.hasAcceptance() ? read(presence.getAcceptance()) : Acceptance.NONE,
-        presence.getPulsesHeard());
+        presence.getPulsesHeard(),
+        presence.getShortOfRoom());
   }
 }

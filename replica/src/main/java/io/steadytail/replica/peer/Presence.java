@@ -13,6 +13,7 @@ package io.steadytail.replica.peer;
  * @param acceptance the loss that it may go on after, or {@link Acceptance#NONE}
  * @param pulsesHeard how many it knows the receiver to have saved, in the opening that its cursor
  *     names
+ * @param shortOfRoom it would purge as one of a sealed pair
  */
 public record Presence(
     long life,
@@ -22,7 +23,8 @@ public record Presence(
     boolean unheard,
     long proven,
     Acceptance acceptance,
-    int pulsesHeard) {
+    int pulsesHeard,
+    boolean shortOfRoom) {
   /** Whether it can't come back for now. */
   public boolean mute() {
     return setAside || unheard;

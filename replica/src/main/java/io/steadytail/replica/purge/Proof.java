@@ -122,10 +122,6 @@ final class Proof {
         && partition.records.newestRank(tombstone.key()).equals(Version.ABSENT);
   }
 
-  boolean isShortOfRoom() {
-    return shard.store().indexShare() >= shard.settings().pairPurgesAt();
-  }
-
   /** One that is behind can't raise what is forgotten, so it takes what the last purge allows. */
   private boolean isProven(PurgeMark mark) {
     Eras eras = state.eras();
@@ -190,7 +186,8 @@ final class Proof {
     }
     Standing shown = lastShown.get(state.placement().newcomer());
     boolean hasHadAnEra = shard.now() - eraSinceNanos >= shard.settings().eraInterval().toNanos();
-    return (shown == null || shown.eras().clean() < purgeEra) && !(hasHadAnEra && isShortOfRoom());
+    return (shown == null || shown.eras().clean() < purgeEra)
+        && !(hasHadAnEra && shard.isShortOfRoom());
   }
 
   /** Nothing rests on a consumer either, but one that misses a purge must list all keys (R15). */
@@ -204,7 +201,7 @@ final class Proof {
       partition.inherit(Watermarks.of(consumers.endingAt(nowMillis)));
       return false;
     }
-    return !isShortOfRoom()
+    return !shard.isShortOfRoom()
         && !shard.store().room(true, false).isFull()
         && state.eras().hasSettledItsPurges();
   }
@@ -244,7 +241,7 @@ final class Proof {
     }
     long usual = shard.settings().eraInterval().toNanos();
     // A pair began its proof late, and what room is left may not last for two usual eras.
-    boolean hurries = state.isSealed() && isShortOfRoom();
+    boolean hurries = state.isSealed() && shard.isShortOfRoom();
     return hurries ? usual / HURRIED_ERAS_PER_INTERVAL : usual;
   }
 

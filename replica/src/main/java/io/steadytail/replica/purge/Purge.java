@@ -53,7 +53,7 @@ public final class Purge {
   /** Routine pulls do, unless room is short or the next start may come before them. */
   public boolean isUrgent() {
     return partition.awaitsPurge()
-        && (barrier.ageNanos() < shard.settings().eraInterval().toNanos() || proof.isShortOfRoom());
+        && (barrier.ageNanos() < shard.settings().eraInterval().toNanos() || shard.isShortOfRoom());
   }
 
   private boolean passOnProgress() {

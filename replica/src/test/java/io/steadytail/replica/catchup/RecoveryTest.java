@@ -100,7 +100,7 @@ final class RecoveryTest {
           seal == Seal.IN_ESCROW ? new Escrow(D, 1, true) : null,
           Cursor.START,
           Incarnations.NONE,
-          new Presence(life, true, true, false, false, 0, Acceptance.NONE, 0),
+          new Presence(life, true, true, false, false, 0, Acceptance.NONE, 0, false),
           new Stability(Level.ZERO, Level.ZERO, Stability.COMPLETE),
           unconfirmed(),
           0,
