@@ -168,6 +168,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [What the fixes of 0.5.0 cost the main job](cost-of-the-0.5.0-fixes.md)
 - [Why planned changes fail requests](planned-changes.md)
 - [Verdicts on the ways to lose a write or answer wrongly](verdicts-on-the-caveats.md)
+- [Verdicts on the tests that were loosened](loosened-tests.md)
 
 ## Bugs
 
@@ -223,6 +224,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A full heap or a stack overflow in the application wedged the Java client](bugs/errors-wedge-the-java-client.md)
 - [The example found no driver behind 50 busy ones](bugs/example-misses-free-drivers.md)
 - [One expired collection stopped the mirror](bugs/expired-collection-stops-the-mirror.md)
+- [A key whose life was extended is absent from a standby (open)](bugs/extended-life-is-absent-on-a-standby.md)
 - [A chain that threw `WrongValueException` was applied in part](bugs/failed-chain-is-applied.md)
 - [A failed SET undid a later conditional write](bugs/failed-set-undoes-conditional.md)
 - [A switch that gave up could end the mirror](bugs/failed-switch-ends-the-mirror.md)
@@ -295,6 +297,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Three limits that were known by reading or by simulation](bugs/leads-in-repair-and-the-map.md)
 - [The simulator's checker overlooked the leap of a clock that was behind](bugs/leap-of-a-slow-clock-in-simulator.md)
 - [The benchmark's ledger gave false alarms about expiry, and would have missed lost keys](bugs/ledger-misjudges-expiry.md)
+- [A restored folder with a ledger but no `origin` passes for the original](bugs/ledger-without-origin.md)
 - [Lettuce's cluster client loses the order of commands when a node dies (a stated limit)](bugs/lettuce-reorders-at-failover.md)
 - [`GEORADIUS ... STORE` left a transaction or a script half applied](bugs/limits-halve-scripts.md)
 - [A collection with a life stopped the mirror](bugs/living-hash-stops-the-mirror.md)
@@ -305,9 +308,11 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A transaction with a script could return only 4 MiB](bugs/long-replies-beside-a-script.md)
 - [A forgotten consumer came back after a single replacement](bugs/longest-dead-consumer-returns.md)
 - [An accepted loss took a partition's role with it](bugs/loss-takes-the-role.md)
+- [A lost datagram left a reservation behind](bugs/lost-datagram-leaves-a-reservation.md)
 - [Losing the largest zone during a move stopped keys that had two running copies](bugs/lost-zone-strands-swaps.md)
 - [Over 15 native links with the largest value at once got one closed](bugs/many-large-values-close-a-link.md)
 - [A mirror that started during a switch had no deletes kept](bugs/mirror-during-switch-has-no-hold.md)
+- [A mirror opened its source after a promotion](bugs/mirror-opens-a-source-after-a-promotion.md)
 - [A new mirror waits behind a dead mirror's write (open)](bugs/mirror-waits-behind-a-dead-mirrors-write.md)
 - [A comment or a variable became part of the data folder's name](bugs/mistyped-data-folder.md)
 - [The recipe for money charged twice at a restart](bugs/money-recipe-charges-twice.md)
@@ -340,6 +345,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A password from a pipe was taken for empty](bugs/password-from-a-pipe.md)
 - [A command saw a key that the one before it had given a past expiry](bugs/past-expiry-in-one-request.md)
 - [Plain writes with an expiry starved conditional writes of their key](bugs/plain-writes-starve-pins.md)
+- [A primary that was lost during a switch returned open](bugs/primary-lost-in-a-switch-returns-open.md)
 - [Prompt Redis clients were closed for memory that others held](bugs/prompt-clients-closed.md)
 - [With slow syncs, a lone conditional write outbid itself](bugs/proposers-duel.md)
 - [A reader's `EVAL_RO` is refused inside `MULTI`](bugs/read-only-script-in-a-transaction.md)
@@ -363,6 +369,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A removed node with the last copy would not start, and advised emptying its folder](bugs/removed-node-will-not-start.md)
 - [Two removed nodes that start again or thaw serve old values](bugs/removed-pair-serves-again.md)
 - [A key returned that only a removed node had purged](bugs/removed-partners-purge.md)
+- [A conditional write can apply twice across a loss](bugs/repeat-across-a-loss.md)
 - [`EXISTS k k` counted as two keys](bugs/repeated-key-in-a-script.md)
 - [In a transaction with long replies, a command that answered `WRONGTYPE` destroyed the key](bugs/replay-applies-a-wrong-type.md)
 - [Transactions that write and have long replies got prompt clients closed](bugs/replay-closes-prompt-clients.md)

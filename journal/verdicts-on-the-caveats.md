@@ -30,7 +30,7 @@ Each remainder is a [known issue](../docs/known-issues.md).
 |---|---|
 | [The lease's two gaps](bugs/split-at-a-commit.md) | A full node whose `control` folder is put back. A reserve for the spare map is left to try |
 | [A backup written into the existing files](bugs/restores-in-place.md) | One from the last minute before a crash, with new times. A new file in every commit is left to try |
-| [An accepted loss takes the role](bugs/loss-takes-the-role.md) | The seconds after a first change of role. Saving the `control` file before the answer is left to try |
+| [An accepted loss takes the role](bugs/loss-takes-the-role.md) | Disks that show neither a role nor a mirror. To close those too, every cluster would need `standby open` after such a loss |
 
 ## A fix is left to try
 
@@ -40,8 +40,8 @@ These were first judged incurable, or no bug.
 |---|---|
 | One snapshot goes unnoticed beside a lost disk | Doubt the restarted members whenever none ran throughout. A power cut that kills a disk then needs an operator |
 | [Former members revive](rival-members.md#no-design-cures-the-rest) | The same |
-| A folder has a ledger but no `origin` | Count it as a copy |
-| A conditional write applies twice across an accepted loss | End it `UNCERTAIN` if a loss came between its attempts |
+| [A folder has a ledger but no `origin`](bugs/ledger-without-origin.md) | Count it as a copy |
+| [A conditional write applies twice across a loss](bugs/repeat-across-a-loss.md) | End it `UNCERTAIN` if a loss came between its attempts |
 | Stale seeds lead a new node into another cluster of its name | Name the cluster's id in the settings, or wait while a seed is silent |
 | Two clocks that are fast in turn expire a value early | Linux reports each setting of the clock. Void a proof that spans one |
 | A rename loses both names | Rewrite control files in place, in two halves |

@@ -31,7 +31,9 @@ class RestartBesideASlowDiskTest {
     centre.node(2).start();
     centre.runFor(20);
 
-    KnownBug.expectFailure("node-2 is catching up", () -> assertThat(failedReads(load)).isEmpty());
+    List<Operation> failed = failedReads(load);
+    assertThat(failed).allMatch(read -> read.toString().contains("node-2 is catching up"));
+    KnownBug.expectFailure("node-2 is catching up", () -> assertThat(failed).isEmpty());
     centre.node(1).shardDisk.latency(20_000, 400_000);
     centre.awaitHealthy();
     load.finish();

@@ -111,8 +111,10 @@ class LateLoopsTest {
         .allMatch(call -> call.result() == Result.OK)
         .allMatch(call -> call.endNanos() - call.startNanos() < TIMEOUT.toNanos());
 
-    long failed =
-        failures(throughAHiccup((client, key) -> client.change(key, add, TIMEOUT, NOTHING)));
+    var calls = throughAHiccup((client, key) -> client.change(key, add, TIMEOUT, NOTHING));
+    assertThat(calls).noneMatch(call -> call.result() == Result.UNCERTAIN);
+    long failed = failures(calls);
+
     KnownBug.expectFailure(
         "failed increments", () -> assertThat(failed).as("failed increments").isZero());
   }
