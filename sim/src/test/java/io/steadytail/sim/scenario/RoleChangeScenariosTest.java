@@ -342,6 +342,24 @@ class RoleChangeScenariosTest extends StandbyScene {
     assertOutranks(mirror, swap, toSource);
   }
 
+  @Scenario
+  void aMirrorClosesALostSourceAboveASwitchThatHasOnlyClaimedIt() {
+    Job mirror = markAndMirror();
+    Job swap = swap(east, west);
+    Gate closing = stopRaising(Role.CLOSED).from(swap).awaitCatch();
+    stop(west, Message.class).from(swap);
+    Gate toSource = stop(east, Message.class).from(mirror);
+    promote().await();
+    pass(3000);
+
+    toSource.lift();
+    mirror.refusal();
+    closing.deliver();
+    swap.refusal();
+
+    assertRefusesWrites(inEast);
+  }
+
   /** The switch gives up, and its opening arrives once the mirror has gone. */
   private void assertOutranks(Job mirror, Job swap, Gate toSource) {
     Gate opening = stopOpening(east).from(swap).awaitCatch();
