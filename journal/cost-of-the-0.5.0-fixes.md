@@ -17,3 +17,13 @@ bin/steadytail bench capacity --form short --no-search --cores 0-30 --keys 30000
 | Clients' CPU for an operation, µs | 63.7, 63.3, 60.5 | 62.9, 64.0, 62.4 |
 
 No request failed, and no answer was wrong. The differences are about as large as those between runs. This rate is about half of the capacity, and the load has no conditional writes, so it shows no cost to either.
+
+The same runs were repeated at d0b0acb7, after the fixes to reservations and overload. The host withheld 2 to 12 of the 32 cores, so the tails mostly show that.
+
+| In the three runs | 0.4.0 | d0b0acb7 |
+|---|---|---|
+| Read p99 of the worst window, ms | 31.9, 56.3, 13.3 | 9.5, 16.1, 14.6 |
+| Servers' CPU for an operation, µs | 68.5, 64.7, 65.8 | 66.3, 69.3, 63.0 |
+| Clients' CPU for an operation, µs | 75.7, 70.8, 73.4 | 74.3, 78.9, 68.4 |
+
+Again no request failed, and no answer was wrong.

@@ -63,3 +63,5 @@ The fleet's error is that of [the hiccup](bugs/one-late-store-refuses-writes.md)
 - A forecast for a conditional write that does not take one late reply for every step.
 - Keeping a key's first proposer through a swap. It is chosen among the voters, so it can change twice in a move that does not involve it.
 - Reads [beside a slow disk](bugs/restart-beside-a-slow-disk.md#a-disk-that-is-slow-but-not-left-out).
+
+At d0b0acb7, on 15 cores of its own, `rolling` with seed 40417 failed 7 of 1,058,884 requests, all of them conditional writes. The clients of 0.4.0 failed 9 more. No answer was wrong.

@@ -19,3 +19,9 @@ The usual votes follow each page, so a purge or a loss is noticed. If a voter ch
 **Test.** `OutrunFeedScenariosTest`, which writes more than a page between any two rounds.
 
 **Cost.** A round trip for each measurement, at most once in eight passes. A partition that is outrun is first chased for at least 24 passes, and then read whole, with up to 32 values in flight for each loop. An interrupted walk is not resumed.
+
+## Still open: new keys
+
+An independent tester (a model) of this fix saw that the read in key order also copies the keys that are added ahead of it.
+With 4,000 new keys a second and a link of 10 Mbit/s, a backup of 2 MB had reached 67 MB after 60 s, and had not ended. With as many rewrites, it took 25 s.
+It could pass over keys that the noted heads lacked. That has no fix or test yet.
