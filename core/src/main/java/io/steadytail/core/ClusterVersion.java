@@ -20,11 +20,14 @@ public final class ClusterVersion {
   /** Also release 0.4.0: the change feed, and its consumers in partitions' saved states. */
   public static final int FEED = 3;
 
+  /** Release 0.5.0: the corrected rules that a node of 0.4.0 can't safely run beside. */
+  public static final int REVISED_RULES = 4;
+
   /** The lowest that this release can run at. */
   public static final int OLDEST = FIRST;
 
   /** What {@code upgrade finish} raises a cluster of this release to. */
-  public static final int NEWEST = FEED;
+  public static final int NEWEST = REVISED_RULES;
 
   private ClusterVersion() {}
 }
