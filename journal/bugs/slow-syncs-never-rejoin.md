@@ -18,6 +18,7 @@ A developer (a model) predicted two cases from reading, and the engine's rig sho
 |---|---|
 | A read and a write had to end in the same tick. With reads of 450 to 750 ms they seldom did, or never | Each counts until the other has ended too |
 | With commits of about 2 s, the limit itself, chance decided | A tick that ends the longest stall allowed counts an eighth towards recovery |
+| Chance still decided how often: other delays gave ten changes | Each such return doubles what the next one takes, up to eight times |
 
 **Test.** `TroubleTest.aSlowDiskDoesNotKeepGoingOutAndIn`. It was not tried on real processes.
 

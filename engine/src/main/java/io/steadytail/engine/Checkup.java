@@ -14,9 +14,11 @@ final class Checkup {
 
   /**
    * A disk that only just keeps within the limit must do so this many times as long before it is
-   * well again. It would otherwise go out and in all the time.
+   * well again. It would otherwise go out and in all the time. Each such return doubles this.
    */
   private static final int NARROW_PASSES = 8;
+
+  private static final int MOST_NARROW_PASSES = 64;
 
   /** A run that fails is tried again after half a tick. */
   private static final int LASTING_RUN_FAILURES = 2 * LASTING_TICKS;
@@ -31,6 +33,7 @@ final class Checkup {
   private int unsavedTicks;
   private int wellTicks;
   private int narrowPasses;
+  private int neededPasses = NARROW_PASSES;
   private boolean writeOwed;
   private boolean reading;
   // Since the last tick by which both had happened. On a slow disk they end in different ticks.
@@ -80,9 +83,11 @@ final class Checkup {
     if (now == trouble || (stalled && errors > errorsBeforeRecovery)) {
       wellTicks = 0;
       narrowPasses = 0;
-    } else if (!stalled && (!isNarrow || ++narrowPasses == NARROW_PASSES)) {
+    } else if (!stalled && (!isNarrow || ++narrowPasses == neededPasses)) {
       narrowPasses = 0;
-      wellTicks++;
+      if (++wellTicks == LASTING_TICKS) {
+        neededPasses = isNarrow ? Math.min(2 * neededPasses, MOST_NARROW_PASSES) : NARROW_PASSES;
+      }
     }
   }
 
