@@ -43,6 +43,24 @@ class RandomFaultsTest {
         });
   }
 
+  /** With buffered I/O, a start reads from the page cache what a failed sync kept off the disk. */
+  @Test
+  void whatAStartFindsAfterFailedSyncsSurvivesAPowerCut() {
+    eachRound(
+        work -> {
+          work.run(work.random.nextInt(200));
+          work.rig.disk.failSyncs(0.5);
+          work.run(work.random.nextInt(20));
+          work.rig.kill();
+          work.rig.disk.heal();
+          reopenAndCheck(work);
+
+          work.rig.kill();
+          work.rig.disk.powerLoss();
+          reopenAndCheck(work);
+        });
+  }
+
   @Test
   void readErrorsThatPassLoseNothing() {
     eachRound(

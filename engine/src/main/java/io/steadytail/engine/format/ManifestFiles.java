@@ -10,6 +10,7 @@ import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.io.Sectors.Verdict;
 import io.steadytail.engine.io.Span;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A save writes only the blocks that changed. One checksum covers them all, so a copy that got
  * only some is not sound. A copy that may not hold the last save is written whole.
+ *
+ * <p>Invariant: a copy is changed only while the other is sound on the disk itself.
  */
 public final class ManifestFiles {
   public static final List<String> NAMES = List.of("manifest-a", "manifest-b");
@@ -44,6 +47,11 @@ public final class ManifestFiles {
   private final LongFunction<Manifest> contents;
   private List<Runnable> waiting = new ArrayList<>();
   private @Nullable Manifest loaded;
+
+  /** The loaded copy's bytes, until the first save. */
+  private @Nullable ByteBuffer loadedBytes;
+
+  private int soundCopies;
   private final ManifestImage image;
   private final int blockSectors;
 
@@ -98,7 +106,7 @@ public final class ManifestFiles {
     waiting.add(done);
     if (!saving) {
       saving = true;
-      device.soon(this::saveBoth);
+      device.soon(() -> secureLoadedCopy(this::saveBoth));
     }
   }
 
@@ -154,14 +162,51 @@ public final class ManifestFiles {
     }
     try {
       Manifest manifest = Manifest.decode(span.view(0, intact * Sectors.PAYLOAD));
+      soundCopies++;
       if (loaded == null || manifest.generation() > generation) {
         loaded = manifest;
+        loadedBytes = span.view(0, intact * Sectors.PAYLOAD);
         generation = manifest.generation();
         firstCopy = 1 - copy; // The copy that we rely on is overwritten last.
       }
     } catch (MalformedException _) {
       // The other copy will do.
     }
+  }
+
+  /**
+   * After a failed sync, a copy can be sound in the page cache and torn on the disk. Only writing
+   * it again mends that, and the same bytes tear nothing. A torn copy shows that the other was
+   * durable.
+   */
+  private void secureLoadedCopy(Runnable then) {
+    ByteBuffer bytes = loadedBytes;
+    loadedBytes = null;
+    if (bytes == null || soundCopies < NAMES.size()) {
+      then.run();
+    } else {
+      writeAgain(NAMES.get(1 - firstCopy), bytes, then);
+    }
+  }
+
+  private void writeAgain(String name, ByteBuffer bytes, Runnable then) {
+    Consumer<IOException> again =
+        _ -> {
+          failing = true;
+          device.retry(() -> writeAgain(name, bytes, then));
+        };
+    device.open(
+        name,
+        file -> {
+          Runnable written =
+              () -> {
+                device.close(file);
+                then.run();
+              };
+          new SectorFile(device, file, Label.STAMP)
+              .write(0, bytes, true, PACE, written, again.andThen(_ -> device.close(file)));
+        },
+        again);
   }
 
   private void saveBoth() {

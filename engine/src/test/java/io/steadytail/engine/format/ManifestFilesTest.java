@@ -52,6 +52,33 @@ class ManifestFilesTest {
     assertThat(torn).isGreaterThan(50);
   }
 
+  /** After a failed sync the page cache shows what the disk lacks, and no later sync writes it. */
+  @Test
+  void soDoesOneAfterARestartThatFoundACopyOnlyInThePageCache() {
+    for (int round = 0; round < 300; round++) {
+      await(save());
+      List<SegmentInfo> before = List.copyOf(listed.values());
+      change(10, 10);
+      List<SegmentInfo> after = List.copyOf(listed.values());
+      CompletableFuture<Boolean> saved = save();
+      world.runFor(Duration.ofNanos(random.nextLong(5_000_000)));
+      disk.failSyncs(1);
+      world.await(() -> saved.isDone() || catalog.files.isFailing());
+      loop.kill();
+      disk.heal();
+      restart();
+
+      var _ = save();
+      world.runFor(Duration.ofNanos(random.nextLong(7_000_000)));
+      loop.kill();
+      disk.powerLoss();
+      restart();
+
+      assertThat(listed).as("a sound copy is left").isNotEmpty();
+      assertThat(List.copyOf(listed.values())).isIn(saved.isDone() ? after : before, after);
+    }
+  }
+
   @Test
   void eitherCopyAloneHoldsASaveThatErrorsDelayed() {
     disk.failWrites(0.05);
