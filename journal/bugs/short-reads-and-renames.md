@@ -12,4 +12,4 @@
 
 The first fix also failed a read that ended before the length that the file once had. Healthy nodes then logged disk errors, most likely as the scrub read a run that was being freed in steps.
 
-**Cost.** An enlarging overwrite that is refused may end `UNCERTAIN`, since admission doesn't know its shape. A rename that loses both names still loses the file, as it would lose any program's.
+**Cost.** An enlarging overwrite that is refused may end `UNCERTAIN`, since admission doesn't know its shape. A rename that loses both names was [dealt with later](rename-loses-both-names.md).

@@ -55,7 +55,10 @@ public final class SimDisk {
     }
   }
 
-  /** Kills the process, and keeps an arbitrary subset of the unsynced sectors and names. */
+  /**
+   * Kills the process, and keeps an arbitrary subset of the unsynced sectors and names. A rename
+   * may lose both of its names, as it can where there is no journal.
+   */
   public void powerLoss() {
     killProcess();
     for (var change : unsyncedNames) {
@@ -266,6 +269,20 @@ public final class SimDisk {
   void changeNames(Consumer<Map<String, SimFile>> change) {
     change.accept(files);
     unsyncedNames.add(change);
+  }
+
+  void rename(String from, String to) {
+    SimFile file = file(from);
+    files.remove(from);
+    files.put(to, file);
+    unsyncedNames.add(
+        names -> {
+          names.remove(from);
+          names.remove(to);
+          if (random.nextBoolean()) {
+            names.put(to, file);
+          }
+        });
   }
 
   void syncNames() {

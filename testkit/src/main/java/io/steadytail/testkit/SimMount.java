@@ -78,16 +78,11 @@ final class SimMount implements Disk {
   public void rename(String from, String to, Completion<Boolean> done) {
     later(
         () -> {
-          SimFile file = disk.files.get(from);
-          if (file == null) {
+          if (!disk.files.containsKey(from)) {
             done.failed(new NoSuchFileException(from));
             return;
           }
-          disk.changeNames(
-              names -> {
-                names.remove(from);
-                names.put(to, file);
-              });
+          disk.rename(from, to);
           done.succeeded(true);
         });
   }

@@ -48,6 +48,7 @@ class ReservedFileTest {
     String old = "x".repeat(2000);
     file = new SavedFile<>(loop, disk.mount(loop), NAME, String.class);
     saveAndFill(old);
+    disk.truncate(NAME, disk.size(NAME) / 2); // Earlier releases wrote one copy.
 
     assertThat(afterPowerCut()).isEqualTo(old);
     assertThat(save("short")).isFalse();
@@ -77,11 +78,15 @@ class ReservedFileTest {
     disk.heal();
     save("third");
     disk.flipBit(NAME, 100);
+    assertThat(afterPowerCut()).isEqualTo("third");
+
+    disk.flipBit(NAME, 100);
+    disk.flipBit(NAME, disk.size(NAME) / 2 * 8 + 100);
     assertThat(afterPowerCut()).isNull();
   }
 
   @Test
-  void norDoesADraftThatFailed() {
+  void norDoesASaveThatFailed() {
     save("first");
     disk.failSyncs(1);
     save("second");

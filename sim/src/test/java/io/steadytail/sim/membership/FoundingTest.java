@@ -190,6 +190,7 @@ class FoundingTest {
     for (Machine machine : centre.machines) {
       machine.kill();
       machine.controlDisk.flipBit("raft", 1000);
+      machine.controlDisk.flipBit("raft", machine.controlDisk.size("raft") / 2 * 8 + 1000);
       machine.start();
       centre.runFor(10);
       assertThat(centre.seated()).hasSize(3);
