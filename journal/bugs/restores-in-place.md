@@ -7,7 +7,7 @@ That was so with `cp -a` after an orderly stop, with `cp -a` after `kill -9`, an
 
 **Cause.** Only times of creation were checked, and such a restore creates no file.
 
-**Fix.**
+**The first fix.**
 
 | What passed | What shows it now |
 |---|---|
@@ -28,17 +28,44 @@ On ext4 without times of creation, plain restarts served and `cp -a` was refused
 **Cost.** A sync for each shard each minute, and three at a stop. After a crash, `chmod -R`, a relabelling of single files or a hard link makes the folder a copy. Without times of creation, so does `chown -R`, also after an orderly stop.
 0.4.0 takes the empty `origin` of a full disk for a copy.
 
-**What is left.** A backup from the last minute before a crash passes if it is written in place, leaves the link alone, and either is followed by `chown -R`, or skips `origin` and gives the other files new times.
-Every byte and every time is then as if the node had crashed at the backup, or had made its last write late. `aChangeOfOwnerAfterABackupFromSinceTheLastMarkWasWrittenInPlace` is expected to fail.
+**What it left.** A backup from the last minute before a crash passes if it is written in place, leaves the link alone, and either is followed by `chown -R`, or skips `origin` and gives the other files new times.
+Every byte and every time is then as if the node had crashed at the backup, or had made its last write late.
 Renewing `origin` more often would shorten the minute. Only a new file in every commit would close it, which was not tried.
 A folder without `origin` whose files all have new times passes too, as does a new file with a new time that the ledger lacks.
 
 A tester (a model) of this fix read a false copy in it. If the clock had been set back since the link was last touched, a change of owner after a crash went unrecognised, and looked like a restore. Any other time now counts as a change (`norDoesOneAfterTheClockWasSetBack`).
 
-The same tester showed three more on real processes. They are open, with tests that are expected to fail.
+The same tester showed three more on real processes.
 
 | What happens | Why the obvious cure was not taken |
 |---|---|
 | `tar --atime-preserve` reads a running node's files, and it crashes within the minute. Its folder counts as a copy, which it did not in 0.4.0 | Noting each touch while the node runs would also excuse a restore that is made just before the node is killed |
 | `chown -R` before a restore hides it too | Excusing only the touches of that moment needs a bound on how long `chown -R` takes |
 | 0.4.0 takes the mark of a full disk for a copy's | A mark in a second file would vanish with a restore from before the disk filled |
+
+## The second fix: a touch is no evidence
+
+All three came from asking when a file was last *touched*. Reading it, changing its owner and restoring it all do that, so no rule can tell them apart. Only a time of creation is beyond every tool.
+
+A running node now makes one file, `beat`, anew each second. Its time of modification follows from its time of creation, and an older one can't be made to fit, however it is put back.
+It needs no block and no sync. So `origin` is again what 0.4.0 expects, and stays as it is on a full disk.
+The ledger is for restores that skip `beat`: it shows a file that was replaced, or whose time of modification went back. It also shows that the link `owner` was replaced, as `cp` does.
+A node that finds a wrong `beat` while it runs renews nothing more, so its next start counts the folder as a copy.
+
+| Option | Why not |
+|---|---|
+| Excuse touches from while the node ran, and those that reached `origin` too | A `tar` that runs across a crash does neither, and still makes a false copy |
+| Renew `origin` itself each second | Two syncs a shard each second, and a full disk has no block for it |
+| A new file in every commit | Tried only as a script of the same system calls, on a busy ext4. A commit's median went from 386 to 654 µs, and a power cut can still undo the file. With the sync that prevents that it was 974 µs, and the 99th percentile went from 0.8 to 3.6 ms. A snapshot of the volume would pass all the same |
+
+**Tests.** In `FileLedgerTest`: `aTimeOfAccessThatIsSetBeforeACrashMakesNoCopy`, `aChangeOfOwnerAfterABackupWasWrittenInPlaceDoesNotHideIt` and the three after it. In `OriginTest`: `aDiskWithNoRoomForANewOriginKeepsTheOldAndStillTellsABackup`.
+The tests of restores now let the node beat once after the backup. Without that, the test of a restore and that of `tar` left the very same folder, and asked for opposite verdicts.
+Three real nodes stayed healthy through `tar --atime-preserve` before and after `kill -9`, `chmod -R`, `chown -R`, and a return to 0.4.0 after a stop with no free byte. They refused a backup 1.5 s old that was written over the changed files, with new times, between two runs of `chown -R`.
+
+**Cost.** Each shard makes a small file and reads up to 500 files' times each second. Two more syncs a shard at a start.
+
+**What is left.**
+
+- A backup from the last second before a crash passes if it is written in place and the link is left alone (`andSoShouldOneThatLeavesTheLinkAlone`, expected to fail). The first fix noticed some of these, by the touch that also made its false copies.
+- So does a restore in place that skips `beat` and `origin`, if its files get new times, the ledger is put back with them, or `chown -R` runs too.
+- A file system without times of creation has only the touch. There, anything that touches a stopped node's `beat` still makes the folder a copy.

@@ -140,9 +140,12 @@ class ReleasedDataTest {
   private void unpack(Path archive) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(archive);
         var files = Files.walk(zip.getPath(""))) {
-      // As an operator does who moves a whole cluster by copying its folders.
+      // As 0.4.0 leaves the copies that it has adopted.
       for (Path file :
-          files.filter(Files::isRegularFile).filter(each -> !each.endsWith("origin")).toList()) {
+          files
+              .filter(Files::isRegularFile)
+              .filter(each -> !each.endsWith("origin") && !each.endsWith("ledger"))
+              .toList()) {
         Path copy = dir.resolve(file.toString());
         Files.createDirectories(copy.getParent());
         Files.copy(file, copy);

@@ -14,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -29,10 +31,8 @@ final class DataFolder implements AutoCloseable {
   private static final String LOCK = "lock";
   private static final long MARK_AGAIN_NANOS = 1_000_000_000;
 
-  /** A backup that is older than this many seconds shows, however it is put back. */
-  private static final int LEDGER_UPDATES_PER_MARK = 60;
-
   private final List<Path> subfolders = new ArrayList<>();
+  private final Map<Path, Marks> marks = new HashMap<>();
   private final Path path;
   private final FileChannel lock;
   private boolean storesClosed;
@@ -96,18 +96,18 @@ final class DataFolder implements AutoCloseable {
   /** One shard's copied files make it a copy. Call it once, before the stores open. */
   Provenance provenance() throws IOException {
     Provenance found = examine();
-    makeOwnerLink();
     for (Path shard : shardFolders()) {
       if (found == Provenance.OWN) {
-        // This takes the ledger's place until there is a new one.
-        tryToMark(shard, false);
+        // These take the ledger's place until there is a new one.
+        new Marks(shard).keepWithoutLedger();
       }
       try {
         FileLedger.discard(shard);
       } catch (IOException cause) {
-        LOG.warn("Can't delete the ledger of {}: {}", shard, cause.toString());
+        LOG.warn("Can't empty the ledger of {}: {}", shard, cause.toString());
       }
     }
+    makeOwnerLink();
     return found;
   }
 
@@ -148,47 +148,24 @@ final class DataFolder implements AutoCloseable {
    * replicas have saved what {@link #provenance} said.
    */
   void markAsOriginal() {
-    for (boolean warns = true; lock.isOpen(); warns = false) {
-      List<FileLedger> ledgers = markAnew(warns);
-      for (int i = 0; i < LEDGER_UPDATES_PER_MARK && lock.isOpen(); i++) {
-        ledgers.forEach(this::tryToUpdate);
-        LockSupport.parkNanos(MARK_AGAIN_NANOS);
-      }
+    while (lock.isOpen()) {
+      shardFolders().forEach(this::keepMarks);
+      LockSupport.parkNanos(MARK_AGAIN_NANOS);
     }
-  }
-
-  /** It blocks until it succeeds, which on a full disk may take long. The ledgers start empty. */
-  List<FileLedger> markAnew(boolean warns) {
-    List<FileLedger> ledgers = new ArrayList<>();
-    for (Path shard : shardFolders()) {
-      for (int tries = 0; lock.isOpen() && !tryToMark(shard, warns && tries == 0); tries++) {
-        LockSupport.parkNanos(MARK_AGAIN_NANOS);
-      }
-      ledgers.add(new FileLedger(shard));
-    }
-    return ledgers;
   }
 
   /**
    * Makes every backup that lacks a write older than the marks. Call it once the stores have
    * closed, and only where {@link #markAsOriginal} may be called. It blocks.
    */
-  synchronized void markAsClosed() throws IOException {
+  synchronized void markAsClosed() {
     storesClosed = true;
-    for (Path shard : shardFolders()) {
-      Origin.mark(shard);
-      FileLedger.writeLast(shard);
-    }
+    shardFolders().forEach(shard -> marks.computeIfAbsent(shard, Marks::new).keepLast());
   }
 
-  private synchronized void tryToUpdate(FileLedger ledger) {
-    try {
-      if (!storesClosed) {
-        ledger.update();
-      }
-    } catch (IOException cause) {
-      // The store reports a disk that is full or failing, and the next update tries again.
-      LOG.debug("Can't note a store's new files: {}", cause.toString());
+  private synchronized void keepMarks(Path shard) {
+    if (!storesClosed && lock.isOpen()) {
+      marks.computeIfAbsent(shard, Marks::new).keep();
     }
   }
 
@@ -198,20 +175,6 @@ final class DataFolder implements AutoCloseable {
       Origin.markAsCopy(shard);
     } catch (IOException cause) {
       LOG.warn("Can't note that {} is a copy: {}", shard, cause.toString());
-    }
-  }
-
-  private synchronized boolean tryToMark(Path shard, boolean warns) {
-    try {
-      if (!storesClosed) {
-        Origin.mark(shard);
-      }
-      return true;
-    } catch (IOException cause) {
-      if (warns) {
-        LOG.warn("Can't yet mark {} so as to tell it from its copies: {}", shard, cause.toString());
-      }
-      return false;
     }
   }
 

@@ -8,37 +8,41 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 
 /**
- * Notices the restores that leave {@link Origin} in place but change a store's files.
+ * Notices a restore of some of a store's files, which leaves {@link Origin} and {@link Beat} alone.
  *
  * <p>A node notes each file's time of creation, which a file that replaces it can't have. It also
- * notes when each was last touched, which shows a backup that is written into the file itself. A
- * file without a line is judged by its own {@link FileTimes}.
+ * notes when each was last written, which shows a backup that is written into the file with its old
+ * time. A file without a line is judged by its own {@link FileTimes}.
  */
 final class FileLedger {
   static final String FILE = "ledger";
 
   /**
-   * A symbolic link beside the shards' folders. A change of owner touches every file, as a restore
-   * may. But no tool can write into a link, so only the former touches this one and leaves it
-   * there.
+   * A symbolic link beside the shards' folders. No tool can write into a link, so one that puts
+   * everything back replaces it, while a change of owner only touches it.
    */
   static final String OWNER_LINK = "owner";
 
-  private static final String STORE_FILE = "manifest-[ab]|(?:log|run)-[0-9]+";
-  private static final String TOUCHED = "touched ";
+  private static final Pattern STORE_FILE = Pattern.compile("manifest-[ab]|(?:log|run)-[0-9]+");
+  private static final String WRITTEN = "written ";
+  private static final String LINK_TOUCHED = "touched " + OWNER_LINK;
+
+  /** A dense store has tens of thousands of files, which take turns. */
+  private static final int LINES_PER_UPDATE = 1000;
+
   private static final Pattern LINE = Pattern.compile("(?m)^([a-z0-9 -]+) (-?[0-8]?[0-9]{1,18})\n");
 
   private final Path folder;
   private final Map<String, Long> noted = new HashMap<>();
-  private FileTime folderChanged = FileTime.fromMillis(0);
+  private int updates;
 
   FileLedger(Path folder) {
     this.folder = folder;
@@ -48,71 +52,70 @@ final class FileLedger {
   static boolean showsRestore(Path folder) throws IOException {
     var ledger = new FileLedger(folder);
     Path file = folder.resolve(FILE);
-    if (Files.exists(file) && Files.exists(folder.resolve(Origin.FILE))) {
+    if (Files.exists(file)) {
       LINE.matcher(Files.readString(file, ISO_8859_1))
           .results()
           .forEach(line -> ledger.noted.put(line.group(1), Long.valueOf(line.group(2))));
     }
     Map<String, FileTimes> files = ledger.storeFiles(_ -> true);
-    return ledger.isAnyReplaced(files) || (ledger.isAnyOverwritten(files) && !ledger.hasNewOwner());
-  }
-
-  /** Call it before a store opens, which may make a file anew under a name that a crash left. */
-  static void discard(Path folder) throws IOException {
-    Files.deleteIfExists(folder.resolve(FILE));
+    // A power cut can set a time back too, and a change of owner then looks like the tool's touch.
+    return ledger.isAnyReplaced(files)
+        || ledger.linkDiffers(OWNER_LINK, FileTimes::createdMillis)
+        || (ledger.isAnySetBack(files) && !ledger.linkDiffers(LINK_TOUCHED, FileTimes::touched));
   }
 
   /**
-   * Notes the files that are new since the last call. The first call starts the ledger afresh. It
-   * blocks.
+   * Call it before a store opens, which may make a file anew under a name that a crash left. An
+   * empty one stays, to show that the folder has had an {@link Origin}. It blocks.
    */
-  void update() throws IOException {
-    FileTime changed = Files.getLastModifiedTime(folder);
-    if (!changed.equals(folderChanged)) {
-      noteNewFiles(true);
-      folderChanged = changed;
+  static void discard(Path folder) throws IOException {
+    if (Files.exists(folder.resolve(FILE)) || Files.exists(folder.resolve(Origin.FILE))) {
+      Origin.sync(Files.write(folder.resolve(FILE), new byte[0]));
+      Origin.sync(folder);
     }
   }
 
-  /**
-   * For a store that was marked after it had closed. Every backup that lacks a write has an older
-   * {@link Origin}, so where that shows, the files may be touched at will. It blocks.
-   */
-  static void writeLast(Path folder) throws IOException {
-    new FileLedger(folder).noteNewFiles(!Origin.hasTimeOfCreation(folder));
-  }
-
-  private void noteNewFiles(boolean withTouches) throws IOException {
+  /** Notes what is new since the last call. The first call starts the ledger afresh. It blocks. */
+  void update() throws IOException {
+    boolean withCreations = Origin.hasTimeOfCreation(folder);
     Map<String, Long> found = new HashMap<>();
-    // A running store reuses no name, but it makes a manifest anew if that is deleted.
-    storeFiles(name -> !noted.containsKey(name) || name.startsWith("manifest"))
+    updates++;
+    storeFiles(this::isDue)
         .forEach(
             (name, times) -> {
-              found.put(name, times.createdMillis());
-              found.put(TOUCHED + name, times.touched());
+              // A running store reuses no name, but it makes a manifest anew if that is deleted.
+              if (withCreations && (!noted.containsKey(name) || name.startsWith("manifest"))) {
+                found.put(name, times.createdMillis());
+              }
+              if (!isSetBack(name, times)) {
+                found.put(WRITTEN + name, times.modified());
+              }
             });
-    for (Path mark : new Path[] {folder.resolve(Origin.FILE), folder.resolveSibling(OWNER_LINK)}) {
-      FileTimes.of(mark).ifPresent(times -> found.put(lineOf(mark, times), times.touched()));
+    link()
+        .ifPresent(
+            times -> {
+              found.put(OWNER_LINK, times.createdMillis());
+              found.put(LINK_TOUCHED, times.touched());
+            });
+    found.entrySet().removeIf(line -> line.getValue().equals(noted.get(line.getKey())));
+    if (found.isEmpty()) {
+      return;
     }
-    found.entrySet().removeAll(noted.entrySet());
-    found.keySet().removeIf(line -> line.startsWith(TOUCHED) && noted.containsKey(line));
-    boolean withCreations = Origin.hasTimeOfCreation(folder);
     StringBuilder lines = new StringBuilder();
-    found.forEach(
-        (line, time) -> {
-          if (line.startsWith(TOUCHED) ? withTouches : withCreations) {
-            lines.append(line).append(' ').append(time).append('\n');
-          }
-        });
-    if (!lines.isEmpty()) {
-      var mode = noted.isEmpty() ? TRUNCATE_EXISTING : APPEND;
-      Files.writeString(folder.resolve(FILE), lines, ISO_8859_1, CREATE, mode);
-    }
-    if (noted.isEmpty() && !lines.isEmpty()) {
+    found.forEach((line, time) -> lines.append(line).append(' ').append(time).append('\n'));
+    var mode = noted.isEmpty() ? TRUNCATE_EXISTING : APPEND;
+    Files.writeString(folder.resolve(FILE), lines, ISO_8859_1, CREATE, mode);
+    if (noted.isEmpty()) {
       // The lines that follow may be lost, since any older backup also has older manifests.
       Origin.sync(folder.resolve(FILE));
     }
     noted.putAll(found);
+  }
+
+  private boolean isDue(String name) {
+    return !noted.containsKey(WRITTEN + name)
+        || name.startsWith("manifest")
+        || (name.hashCode() + updates) % (1 + noted.size() / LINES_PER_UPDATE) == 0;
   }
 
   private boolean isAnyReplaced(Map<String, FileTimes> files) throws IOException {
@@ -129,31 +132,22 @@ final class FileLedger {
                     .orElse(file.getValue().wasPutBackAfter(judged)));
   }
 
-  private boolean isAnyOverwritten(Map<String, FileTimes> files) throws IOException {
-    return nanosTouchedLater(folder.resolve(Origin.FILE)) > 0
-        || files.entrySet().stream()
-            .anyMatch(
-                file ->
-                    noted(TOUCHED + file.getKey())
-                        .filter(file.getValue()::wasAlteredAfter)
-                        .isPresent());
+  private boolean isAnySetBack(Map<String, FileTimes> files) {
+    return files.entrySet().stream().anyMatch(file -> isSetBack(file.getKey(), file.getValue()));
   }
 
-  /** Only its time of creation tells the link from a copy of it. The clock may have gone back. */
-  private boolean hasNewOwner() throws IOException {
-    return Origin.hasTimeOfCreation(folder)
-        && nanosTouchedLater(folder.resolveSibling(OWNER_LINK)) != 0;
+  private boolean isSetBack(String name, FileTimes times) {
+    return noted(WRITTEN + name).filter(times::wasSetBackFrom).isPresent();
   }
 
-  /** For a file that the node replaces, but never changes. */
-  private long nanosTouchedLater(Path mark) throws IOException {
-    return FileTimes.of(mark)
-        .flatMap(times -> noted(lineOf(mark, times)).map(time -> times.touched() - time))
-        .orElse(0L);
+  private boolean linkDiffers(String line, ToLongFunction<FileTimes> time) throws IOException {
+    return link()
+        .flatMap(now -> noted(line).filter(then -> then != time.applyAsLong(now)))
+        .isPresent();
   }
 
-  private static String lineOf(Path mark, FileTimes times) {
-    return TOUCHED + mark.getFileName() + "-" + times.createdMillis();
+  private Optional<FileTimes> link() throws IOException {
+    return FileTimes.of(folder.resolveSibling(OWNER_LINK));
   }
 
   private Optional<Long> noted(String line) {
@@ -165,7 +159,7 @@ final class FileLedger {
     try (var files = Files.newDirectoryStream(folder)) {
       for (Path file : files) {
         String name = String.valueOf(file.getFileName());
-        if (wanted.test(name) && name.matches(STORE_FILE)) {
+        if (wanted.test(name) && STORE_FILE.matcher(name).matches()) {
           FileTimes.of(file).ifPresent(times -> found.put(name, times));
         }
       }

@@ -23,35 +23,51 @@ import java.util.concurrent.TimeUnit;
  * @param touched the time of its last change of any kind, which no tool can set
  */
 record FileTimes(long created, long modified, long touched) {
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+
   /** Empty for an empty file too: a scrub leaves one if it opens a run that was just deleted. */
   static Optional<FileTimes> of(Path file) throws IOException {
     try {
-      Map<String, Object> found =
-          Files.readAttributes(
-              file, "unix:size,creationTime,lastModifiedTime,ctime", NOFOLLOW_LINKS);
-      var times =
-          new FileTimes(
-              nanos(found, "creationTime"),
-              nanos(found, "lastModifiedTime"),
-              nanos(found, "ctime"));
-      return (long) requireNonNull(found.get("size")) > 0 ? Optional.of(times) : Optional.empty();
+      Map<String, Object> found = attributesOf(file);
+      return (long) requireNonNull(found.get("size")) > 0
+          ? Optional.of(in(found))
+          : Optional.empty();
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
+  }
+
+  static FileTimes read(Path file) throws IOException {
+    return in(attributesOf(file));
+  }
+
+  /** For a file whose time of modification was set. Java gives that, or zero, if there is none. */
+  boolean hasCreation() {
+    return created != modified && created != 0;
   }
 
   long createdMillis() {
     return TimeUnit.NANOSECONDS.toMillis(created);
   }
 
-  /** Whether its last change came after then, and was no write. */
-  boolean wasAlteredAfter(long time) {
-    return touched != modified && touched > time;
+  /** Whether it was given an older time than that of a write which it once had. */
+  boolean wasSetBackFrom(long written) {
+    return touched != modified && modified < written && modified != written - written % SECOND;
   }
 
   /** Whether it was made after then, and given an older time. */
   boolean wasPutBackAfter(long time) {
     return touched != modified && created > Math.max(time, modified);
+  }
+
+  private static Map<String, Object> attributesOf(Path file) throws IOException {
+    return Files.readAttributes(
+        file, "unix:size,creationTime,lastModifiedTime,ctime", NOFOLLOW_LINKS);
+  }
+
+  private static FileTimes in(Map<String, Object> found) {
+    return new FileTimes(
+        nanos(found, "creationTime"), nanos(found, "lastModifiedTime"), nanos(found, "ctime"));
   }
 
   private static long nanos(Map<String, Object> attributes, String name) {

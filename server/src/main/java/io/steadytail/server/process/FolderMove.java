@@ -92,6 +92,7 @@ public final class FolderMove {
       boolean isKnownCurrent = ticket != null || (isMarked && !isCopy(folder));
       for (Path shard : shardsOf(folder)) {
         FileLedger.discard(shard);
+        Files.deleteIfExists(shard.resolve(Beat.FILE));
         if (isKnownCurrent) {
           Origin.mark(shard);
         } else {

@@ -24,7 +24,7 @@ import java.util.zip.CheckedInputStream;
  */
 record HandOverMark(List<String> lines) {
   /** These tell the original from its copies, and a hand-over changes them. */
-  private static final Set<String> LEFT_OUT = Set.of(Origin.FILE, FileLedger.FILE);
+  private static final Set<String> LEFT_OUT = Set.of(Origin.FILE, Beat.FILE, FileLedger.FILE);
 
   private static final int TICKET_LENGTH = 13;
 

@@ -177,17 +177,9 @@ public final class NodeProcess {
     }
     if (started) {
       // A disk that hangs must not hold the exit up.
-      Thread.ofPlatform().daemon().start(this::markFolderAsClosed).join(Duration.ofSeconds(2));
+      Thread.ofPlatform().daemon().start(folder::markAsClosed).join(Duration.ofSeconds(2));
     }
     LOG.info("stopped");
-  }
-
-  private void markFolderAsClosed() {
-    try {
-      folder.markAsClosed();
-    } catch (IOException cause) {
-      LOG.warn("The next start will check the folder as after a crash: {}", cause.toString());
-    }
   }
 
   private Instance.@Nullable Stored stored(int shard) {

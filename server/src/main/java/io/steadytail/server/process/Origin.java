@@ -34,19 +34,15 @@ final class Origin {
   private static final int FIRST_FORMAT_WITH_ORIGIN = 4;
   private static final String FORCED = "adopted by force\n";
 
-  /** With no room for its text, the file's time of change is its time of creation less this. */
-  private static final long TEXTLESS_OFFSET_MILLIS = TimeUnit.DAYS.toMillis(1);
-
   private Origin() {}
 
-  /** Without the file, a folder is from an older release, or an operator vouches for it. */
+  /**
+   * With neither this file nor a ledger, a folder is from an older release, or one has adopted it.
+   */
   static boolean isCopy(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     if (!Files.exists(file)) {
-      return false;
-    }
-    if (Files.size(file) == 0) {
-      return !Files.getLastModifiedTime(file).equals(textlessTimeOf(file));
+      return Files.exists(folder.resolve(FileLedger.FILE));
     }
     // If only one of the two is unknown, the file has come from another file system.
     return !textOf(file).startsWith(creationOf(file));
@@ -56,7 +52,8 @@ final class Origin {
   static boolean isRestored(Path folder) throws IOException {
     // A backup of an older release may have taken the ledger with it.
     int format = formatOf(folder);
-    return FileLedger.showsRestore(folder)
+    return Beat.isCopy(folder)
+        || FileLedger.showsRestore(folder)
         || (says(folder, UPGRADED) && format > 0 && format < FIRST_FORMAT_WITH_LEDGER);
   }
 
@@ -67,7 +64,7 @@ final class Origin {
   static boolean isForced(Path folder) throws IOException {
     return Files.exists(folder.resolve(FILE))
         ? says(folder, FORCED) && !isCopy(folder) && !isRestored(folder)
-        : formatOf(folder) >= FIRST_FORMAT_WITH_ORIGIN && isRestored(folder);
+        : formatOf(folder) >= FIRST_FORMAT_WITH_ORIGIN && !isCopy(folder) && isRestored(folder);
   }
 
   /** Zero if it is not marked. */
@@ -104,23 +101,10 @@ final class Origin {
     FileTime fixed = FileTime.from(changed.truncatedTo(ChronoUnit.SECONDS));
     Files.setLastModifiedTime(Files.createFile(draft), fixed);
     String upgraded = formatOf(folder) >= FIRST_FORMAT_WITH_LEDGER ? UPGRADED : "";
-    try {
-      Files.setLastModifiedTime(
-          Files.writeString(draft, creationOf(draft) + note + upgraded), fixed);
-    } catch (IOException noRoom) {
-      if (!note.isEmpty() || !markWithoutText(draft)) {
-        throw noRoom;
-      }
-    }
+    Files.setLastModifiedTime(Files.writeString(draft, creationOf(draft) + note + upgraded), fixed);
     sync(draft);
     Files.move(draft, file, ATOMIC_MOVE);
     sync(folder);
-  }
-
-  /** A full disk still takes deletes, so its mark must stay fresh. Returns whether this worked. */
-  static boolean markWithoutText(Path file) throws IOException {
-    Files.setLastModifiedTime(file, textlessTimeOf(file));
-    return Files.size(file) == 0 && Files.getLastModifiedTime(file).equals(textlessTimeOf(file));
   }
 
   /** Emptying the file takes no block of a full disk. It blocks. */
@@ -160,10 +144,6 @@ final class Origin {
   private static boolean says(Path folder, String line) throws IOException {
     Path file = folder.resolve(FILE);
     return Files.exists(file) && textOf(file).contains(line);
-  }
-
-  private static FileTime textlessTimeOf(Path file) throws IOException {
-    return FileTime.fromMillis(timeOfCreation(file).toMillis() - TEXTLESS_OFFSET_MILLIS);
   }
 
   private static String textOf(Path file) throws IOException {

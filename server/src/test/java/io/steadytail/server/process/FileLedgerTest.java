@@ -96,6 +96,8 @@ class FileLedgerTest {
     mark();
     putBack(backUp("log-1"));
 
+    // As release 0.4.0 adopts a folder.
+    Files.delete(shard.resolve(FileLedger.FILE));
     Files.delete(shard.resolve(Origin.FILE));
     assertThat(folder.provenance()).isEqualTo(Provenance.FORCED);
 
@@ -106,9 +108,9 @@ class FileLedgerTest {
   @Test
   void aFileThatIsMadeWhileTheNodeRunsIsCheckedToo() throws Exception {
     run();
-    FileLedger ledger = mark();
+    Marks marks = mark();
     write("log-2");
-    ledger.update();
+    marks.keep();
 
     putBack(backUp("log-2"));
 
@@ -121,7 +123,7 @@ class FileLedgerTest {
     var written = new FileTimes(100, 40, 40);
 
     assertThat(written.wasPutBackAfter(0)).isFalse();
-    assertThat(written.wasAlteredAfter(0)).isFalse();
+    assertThat(written.wasSetBackFrom(100)).isFalse();
   }
 
   @Test
@@ -162,11 +164,11 @@ class FileLedgerTest {
   void norDoLogFilesThatWereRenamedJustBeforeACrash() throws Exception {
     run();
     write("log-2");
-    FileLedger ledger = mark();
+    Marks marks = mark();
     letTheClockTick();
 
     Files.move(shard.resolve("log-1"), shard.resolve("log-3"));
-    ledger.update();
+    marks.keep();
     Files.move(shard.resolve("log-2"), shard.resolve("log-4"));
 
     assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
@@ -175,10 +177,10 @@ class FileLedgerTest {
   @Test
   void filesThatTheStoreItselfMakesAnewMakeNoCopy() throws Exception {
     run();
-    FileLedger ledger = mark();
+    Marks marks = mark();
     Files.delete(shard.resolve("manifest-a"));
     write("manifest-a");
-    ledger.update();
+    marks.keep();
     assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
 
     // An opening deletes a file that the manifest doesn't list, and may use its name again.
@@ -215,7 +217,7 @@ class FileLedgerTest {
   void aBackupFromBeforeTheLastMarkIsACopyThoughItIsWrittenIntoTheExistingFiles() throws Exception {
     run();
     mark();
-    List<Path> backups = List.of(backUp("log-1"), backUp(Origin.FILE), backUp(FileLedger.FILE));
+    List<Path> backups = backUpAll();
     write("log-1");
     mark();
 
@@ -229,9 +231,10 @@ class FileLedgerTest {
   @Test
   void soIsOneFromSinceTheLastMark() throws Exception {
     run();
-    mark();
+    Marks marks = mark();
     Path backup = backUp("log-1");
     write("log-1");
+    marks.keep();
     letTheClockTick();
 
     writeInPlace(backup);
@@ -243,7 +246,7 @@ class FileLedgerTest {
   void andAWholeFolderThatIsWrittenBackWithoutItsTimes() throws Exception {
     run();
     mark();
-    List<Path> backups = List.of(backUp("log-1"), backUp(Origin.FILE), backUp(FileLedger.FILE));
+    List<Path> backups = backUpAll();
     write("log-1");
 
     for (Path backup : backups) {
@@ -285,7 +288,7 @@ class FileLedgerTest {
   void afterAnOrderlyStopFilesMayBeTouchedButNoEarlierBackupPasses() throws Exception {
     run();
     mark();
-    List<Path> backups = List.of(backUp("log-1"), backUp(Origin.FILE), backUp(FileLedger.FILE));
+    List<Path> backups = backUpAll();
     write("log-1");
     folder.markAsClosed();
     changeOwner();
@@ -298,26 +301,95 @@ class FileLedgerTest {
     assertThat(Origin.isCopy(shard)).isTrue();
   }
 
-  /** The folder is just as if the node had crashed at the time of the backup. */
   @Test
-  void aChangeOfOwnerAfterABackupFromSinceTheLastMarkWasWrittenInPlace() throws Exception {
-    folder.provenance();
-    run();
-    mark();
-    Path backup = backUp("log-1");
-    write("log-1");
-
-    writeInPlace(backup);
+  void aChangeOfOwnerAfterABackupWasWrittenInPlaceDoesNotHideIt() throws Exception {
+    for (Path backup : backUpAllAndRunOn()) {
+      writeInPlace(backup);
+    }
     changeOwner();
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  @Test
+  void norDoesOneBefore() throws Exception {
+    List<Path> backups = backUpAllAndRunOn();
+
+    changeOwner();
+    for (Path backup : backups) {
+      writeInPlace(backup);
+    }
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  @Test
+  void norDoesAToolThatWritesOnlyTheChangedFilesAndGivesThemNewTimes() throws Exception {
+    for (Path backup : backUpAllAndRunOn()) {
+      Path file = shard.resolve(backup.getFileName());
+      if (Files.mismatch(backup, file) >= 0) {
+        Files.write(file, Files.readAllBytes(backup));
+      }
+    }
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  @Test
+  void norDoesANodeThatRunsOnAfterTheRestore() throws Exception {
+    run();
+    Marks marks = mark();
+    List<Path> backups = backUpAll();
+    write("log-1");
+    marks.keep();
+
+    for (Path backup : backups) {
+      writeInPlace(backup);
+    }
+    write("log-1");
+    marks.keep();
+    marks.keepLast();
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  /** As {@code cp -a} does. */
+  @Test
+  void aToolThatPutsTheLinkBackTooShowsABackupFromTheLastSecond() throws Exception {
+    restoreFromTheLastSecond();
+    Path link = shard.resolveSibling(FileLedger.OWNER_LINK);
+    Path target = Files.readSymbolicLink(link);
+    Files.delete(link);
+    Files.createSymbolicLink(link, target);
+    changeOwner();
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  /** An open bug: it is as if the node had crashed at the backup, and a tool had read it since. */
+  @Test
+  void andSoShouldOneThatLeavesTheLinkAlone() throws Exception {
+    restoreFromTheLastSecond();
 
     Provenance found = folder.provenance();
     KnownBug.expectFailure(
         "noticed", () -> assertThat(found).as("noticed").isEqualTo(Provenance.COPIED));
   }
 
-  /** The folder is just like a complete copy for which an operator has deleted that file. */
   @Test
-  void aBackupWithoutItsOriginWhoseFilesGetNewTimes() throws Exception {
+  void aCopyStaysOneIfAPowerCutTakesBothNamesOfItsNewOrigin() throws Exception {
+    run();
+    mark();
+    putBack(backUp(Origin.FILE));
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+
+    Files.delete(shard.resolve(Origin.FILE));
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  @Test
+  void aBackupWithoutItsOriginIsACopyThoughItsFilesGetNewTimes() throws Exception {
     Files.write(shard.resolve("manifest-a"), new byte[] {5, 0, 0, 0});
     write("log-1");
     mark();
@@ -329,40 +401,34 @@ class FileLedgerTest {
       Files.copy(backup, shard.resolve(backup.getFileName()), REPLACE_EXISTING);
     }
 
-    Provenance found = folder.provenance();
-    KnownBug.expectFailure("noticed", () -> assertThat(found.isCopy()).as("noticed").isTrue());
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+    assertThat(folder.provenance()).as("after a crash").isEqualTo(Provenance.COPIED);
   }
 
+  /** As {@code tar --atime-preserve} does to the files that it reads. */
   @Test
-  void aChangeOfOwnerBeforeABackupIsWrittenInPlace() throws Exception {
+  void aTimeOfAccessThatIsSetBeforeACrashMakesNoCopy() throws Exception {
+    folder.provenance();
+    run();
+    mark();
+    letTheClockTick();
+
+    for (String name : List.of("log-1", Origin.FILE, Beat.FILE)) {
+      Path file = shard.resolve(name);
+      Files.setAttribute(file, "lastAccessTime", Files.getAttribute(file, "lastAccessTime"));
+      assertThat(Origin.isRestored(shard)).isFalse();
+    }
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+  }
+
+  private void restoreFromTheLastSecond() throws Exception {
     folder.provenance();
     run();
     mark();
     Path backup = backUp("log-1");
     write("log-1");
-
-    changeOwner();
-    letTheClockTick();
     writeInPlace(backup);
-
-    Provenance found = folder.provenance();
-    KnownBug.expectFailure(
-        "noticed", () -> assertThat(found).as("noticed").isEqualTo(Provenance.COPIED));
-  }
-
-  /** As {@code tar --atime-preserve} does to the files that it reads. */
-  @Test
-  void aTimeOfAccessThatIsSetBeforeACrash() throws Exception {
-    folder.provenance();
-    run();
-    mark();
-    letTheClockTick();
-
-    Path log = shard.resolve("log-1");
-    Files.setAttribute(log, "lastAccessTime", Files.getAttribute(log, "lastAccessTime"));
-
-    Provenance found = folder.provenance();
-    KnownBug.expectFailure("sound", () -> assertThat(found).as("sound").isEqualTo(Provenance.OWN));
   }
 
   private void changeOwner() throws Exception {
@@ -379,10 +445,27 @@ class FileLedgerTest {
     write("log-1");
   }
 
-  private FileLedger mark() throws IOException {
-    FileLedger ledger = folder.markAnew(true).getFirst();
-    ledger.update();
-    return ledger;
+  private Marks mark() {
+    var marks = new Marks(shard);
+    marks.keep();
+    return marks;
+  }
+
+  /** The node writes on after it, and crashes a second later. */
+  private List<Path> backUpAllAndRunOn() throws Exception {
+    folder.provenance();
+    run();
+    Marks marks = mark();
+    List<Path> backups = backUpAll();
+    write("log-1");
+    marks.keep();
+    letTheClockTick();
+    return backups;
+  }
+
+  private List<Path> backUpAll() throws IOException {
+    return List.of(
+        backUp("log-1"), backUp(Origin.FILE), backUp(FileLedger.FILE), backUp(Beat.FILE));
   }
 
   private void writeInPlace(Path backup) throws IOException {

@@ -27,7 +27,7 @@ class FolderMoveTest {
       Files.createFile(folder.subfolder(DataFolder.CONTROL).resolve("node"));
       Path shard = folder.subfolder("shard-0");
       Files.createFile(shard.resolve("log-1"));
-      folder.markAnew(true).getFirst().update();
+      new Marks(shard).keep();
       assumeTrue(Origin.hasTimeOfCreation(shard), "files here have no time of creation");
     }
   }

@@ -4,7 +4,6 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import io.steadytail.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,46 +75,48 @@ class OriginTest {
     assertThat(Origin.isCopy(folder)).isTrue();
   }
 
+  /** Release 0.4.0, which a node may go back to, needs the origin as it was. */
   @Test
-  void aMarkThatTakesNoBlockOfAFullDiskTellsCopiesToo() throws Exception {
+  void aDiskWithNoRoomForANewOriginKeepsTheOldAndStillTellsABackup() throws Exception {
     assumeTimesOfCreation();
-    Path full = Files.createDirectory(dir.resolve("full"));
-    Path copy = Files.createDirectory(dir.resolve("copy"));
-
-    assertThat(Origin.markWithoutText(Files.createFile(full.resolve(Origin.FILE)))).isTrue();
+    Path full = marked("full");
+    String origin = Files.readString(full.resolve(Origin.FILE));
+    Files.createDirectories(full.resolve(Origin.FILE + ".new/obstacle"));
+    var marks = new Marks(full);
+    marks.keep();
+    Path beat = full.resolve(Beat.FILE);
+    FileTime backedUp = Files.getLastModifiedTime(beat);
     Thread.sleep(50);
-    Files.copy(full.resolve(Origin.FILE), copy.resolve(Origin.FILE), COPY_ATTRIBUTES);
 
-    assertThat(Origin.isCopy(full)).isFalse();
-    assertThat(Origin.isCopy(copy)).isTrue();
-    Origin.markAsCopy(full);
-    assertThat(Origin.isCopy(full)).isTrue();
+    marks.keepLast();
+
+    assertThat(full.resolve(Origin.FILE)).hasContent(origin);
+    assertThat(Origin.isCopy(full) || Origin.isRestored(full)).isFalse();
+    Files.setLastModifiedTime(beat, backedUp);
+    assertThat(Origin.isRestored(full)).isTrue();
   }
 
-  /** An open bug: release 0.4.0, which a node may go back to, takes an empty mark for a copy's. */
   @Test
-  void andPassesWithThePreviousRelease() throws Exception {
-    Path mark = Files.createFile(dir.resolve(Origin.FILE));
+  void withoutTimesOfCreationABeatFitsUntilItIsTouched() {
+    long now = TimeUnit.DAYS.toNanos(100);
+    long set = TimeUnit.DAYS.toNanos(99);
 
-    var _ = Origin.markWithoutText(mark);
-
-    KnownBug.expectFailure("the mark", () -> assertThat(mark).as("the mark").isNotEmptyFile());
+    assertThat(Beat.fits(new FileTimes(set, set, now + 1_000_000))).isTrue();
+    assertThat(Beat.fits(new FileTimes(set, set, now + TimeUnit.SECONDS.toNanos(3)))).isFalse();
   }
 
   @Test
   void aMarkThatFailsIsTriedAgain() throws Exception {
-    try (DataFolder folder = DataFolder.lock(dir)) {
-      Path shard = folder.subfolder("shard-0");
-      Path obstacle = Files.createDirectories(shard.resolve(Origin.FILE + ".new/obstacle"));
-      Thread marker = Thread.ofPlatform().daemon().start(() -> folder.markAnew(true));
-      while (marker.isAlive() && marker.getState() != Thread.State.TIMED_WAITING) {
-        Thread.sleep(1);
-      }
-      Files.delete(obstacle);
-      marker.join();
+    Path obstacle = Files.createDirectories(dir.resolve(Origin.FILE + ".new/obstacle"));
+    var marks = new Marks(dir);
+    marks.keep();
+    assertThat(dir.resolve(Origin.FILE)).doesNotExist();
+    assertThat(Origin.isCopy(dir)).isFalse();
 
-      assertThat(shard.resolve(Origin.FILE)).exists();
-    }
+    Files.delete(obstacle);
+    marks.keep();
+
+    assertThat(dir.resolve(Origin.FILE)).exists();
   }
 
   private void assumeTimesOfCreation() throws IOException {

@@ -1,0 +1,67 @@
+package io.steadytail.server.process;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+
+/**
+ * A file that a running node makes anew each second, and whose time of modification follows from
+ * its time of creation. Any older backup brings an older one, which no tool can make fit. Reading
+ * it, or changing its owner or its rights, alters neither time.
+ *
+ * <p>Unlike {@link Origin} it needs no free block and no sync, and it may be missing.
+ */
+final class Beat {
+  static final String FILE = "beat";
+
+  /** So that no write, and no plain copy, gives it the right time by chance. */
+  private static final long OFFSET_MILLIS = DAYS.toMillis(1);
+
+  /** Without a time of creation its last touch stands in, which comes a moment later. */
+  private static final long RENAME_MILLIS = 2000;
+
+  private Beat() {}
+
+  /** It blocks. */
+  static void renew(Path folder) throws IOException {
+    Path draft = folder.resolve(FILE + ".new");
+    Files.deleteIfExists(draft);
+    long millis = madeAtMillis(FileTimes.read(Files.createFile(draft))) - OFFSET_MILLIS;
+    try {
+      Files.writeString(draft, millis + "\n");
+    } catch (IOException _) {
+      // The text is only for tools that skip a file whose contents are unchanged.
+    }
+    Files.setLastModifiedTime(draft, FileTime.fromMillis(millis));
+    Files.move(draft, folder.resolve(FILE), ATOMIC_MOVE);
+  }
+
+  /** One from before the last {@link Origin} was judged, or left by a release that ignores it. */
+  static boolean isCopy(Path folder) throws IOException {
+    Path file = folder.resolve(FILE);
+    if (!Files.exists(file)) {
+      return false;
+    }
+    FileTimes times = FileTimes.read(file);
+    return !fits(times)
+        && madeAtMillis(times) >= NANOSECONDS.toMillis(Origin.markedAtNanos(folder));
+  }
+
+  static boolean fits(FileTimes times) {
+    long expected = madeAtMillis(times) - OFFSET_MILLIS;
+    long found = NANOSECONDS.toMillis(times.modified());
+    // A tool that puts a time of access back may round the other time down to a second.
+    return times.hasCreation()
+        ? found == expected || found == expected - expected % 1000
+        : Math.abs(found - expected) < RENAME_MILLIS;
+  }
+
+  private static long madeAtMillis(FileTimes times) {
+    return NANOSECONDS.toMillis(times.hasCreation() ? times.created() : times.touched());
+  }
+}
