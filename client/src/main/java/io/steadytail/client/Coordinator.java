@@ -12,6 +12,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.net.Network;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,8 +147,8 @@ public final class Coordinator implements Operations {
   }
 
   @Override
-  public void probe(int nodeId) {
-    context.routes().probe(nodeId);
+  public Optional<Boolean> probe(int nodeId) {
+    return context.routes().probe(nodeId);
   }
 
   private <T extends @Nullable Object> Outcome<T> noted(Outcome<T> outcome, boolean writes) {

@@ -7,6 +7,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Watch;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +57,13 @@ public interface Operations {
     return false;
   }
 
-  /** Asks a node that has not been heard lately, so that {@link #seemsDown} soon knows. */
-  default void probe(int nodeId) {}
+  /**
+   * Asks a node that has not been heard lately, so that {@link #seemsDown} soon knows. Of one that
+   * has been, it returns whether that said that it is warm.
+   */
+  default Optional<Boolean> probe(int nodeId) {
+    return Optional.of(true);
+  }
 
   /** Hears how an operation ended. It succeeds or fails once, maybe within the call. */
   interface Outcome<T extends @Nullable Object> {

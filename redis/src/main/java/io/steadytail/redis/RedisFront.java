@@ -100,6 +100,7 @@ public final class RedisFront {
                 part);
     nodePort = hosts.apply(new DealByNode());
     loop.execute(this::keepBeating);
+    loop.execute(absences::watch);
   }
 
   private void keepBeating() {

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,6 +52,8 @@ final class MemoryOperations implements Operations {
   final Set<String> refusedOnce = ConcurrentHashMap.newKeySet();
   final Set<String> promptKeys = ConcurrentHashMap.newKeySet();
   final Set<Integer> silentNodes = ConcurrentHashMap.newKeySet();
+  final Set<Integer> coldNodes = ConcurrentHashMap.newKeySet();
+  final Set<Integer> unheardNodes = ConcurrentHashMap.newKeySet();
 
   /** Their silence goes unnoticed until they are probed. */
   final Set<Integer> unaskedNodes = ConcurrentHashMap.newKeySet();
@@ -94,8 +97,9 @@ final class MemoryOperations implements Operations {
   }
 
   @Override
-  public void probe(int nodeId) {
+  public Optional<Boolean> probe(int nodeId) {
     unaskedNodes.remove(nodeId);
+    return Optional.of(!coldNodes.contains(nodeId)).filter(_ -> !unheardNodes.contains(nodeId));
   }
 
   @Override

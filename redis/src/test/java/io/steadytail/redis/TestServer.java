@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
+import io.steadytail.protocol.map.MapHeader;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Rights;
@@ -105,6 +107,10 @@ final class TestServer implements AutoCloseable {
 
   /** Node {@code n} is at {@code host<n>}. A later map must have more nodes. */
   TestServer withNodes(int nodes) {
+    return withNodesAtVersion(nodes, ClusterVersion.NEWEST);
+  }
+
+  TestServer withNodesAtVersion(int nodes, int clusterVersion) {
     int holders = Math.max(3, nodes);
     var members = new TreeMap<Integer, Member>();
     for (int id = 1; id <= nodes; id++) {
@@ -115,7 +121,9 @@ final class TestServer implements AutoCloseable {
             .mapToObj(p -> IntStream.range(p, p + 3).mapToObj(i -> 1 + i % holders))
             .map(ids -> Placement.stable(1, ids.toList()))
             .toList();
-    var map = new ClusterMap(new UUID(1, 1), 1 + nodes, members, placements);
+    MapHeader header = MapHeader.EMPTY.withClusterVersion(clusterVersion);
+    int version = clusterVersion == ClusterVersion.NEWEST ? 1 + nodes : nodes;
+    var map = new ClusterMap(new UUID(1, 1), version, members, placements, header);
     return onLoop(
         () -> {
           maps.offer(map);

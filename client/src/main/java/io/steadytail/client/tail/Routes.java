@@ -9,6 +9,7 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Network;
+import io.steadytail.protocol.quorum.Load;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -108,12 +110,15 @@ public final class Routes {
         .anyMatch(peer -> peer.seemsDown(now));
   }
 
-  /** Sends a read to one of a node's shards, unless that has lately answered one. */
-  public void probe(int nodeId) {
+  /**
+   * Sends a read to one of a node's shards, unless that has lately answered one. Otherwise it
+   * returns whether the shard is warm.
+   */
+  public Optional<Boolean> probe(int nodeId) {
     ClusterMap current = current();
     Member member = current == null ? null : current.member(nodeId);
     if (current == null || member == null || !isPresent(member) || closed) {
-      return;
+      return Optional.empty();
     }
     long now = loop.nowNanos();
     for (int tried = 0; tried < routes.length; tried++) {
@@ -121,12 +126,14 @@ public final class Routes {
       int partition = current.partitionOf(key);
       if (current.placements().get(partition).voters().contains(nodeId)) {
         Peer shard = peer(member, member.shardOf(partition));
-        if (!shard.condition.knowsLoad(now)) {
-          shard.probe(key, now);
+        if (shard.condition.knowsLoad(now)) {
+          return Optional.of(shard.condition.load(now).warmth() == Load.WARM);
         }
-        return;
+        shard.probe(key, now);
+        break;
       }
     }
+    return Optional.empty();
   }
 
   public void close() {

@@ -10,9 +10,12 @@ import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.topology.Topology;
+import io.steadytail.redis.topology.TopologySource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -36,6 +39,9 @@ final class ServerCommands {
           Map.entry("slowlog-log-slower-than", Long.toString(SlowLog.SLOW_NANOS / 1000)),
           Map.entry("slowlog-max-len", Integer.toString(SlowLog.LENGTH)),
           Map.entry("timeout", "0"));
+
+  /** The subcommands of {@code CLUSTER} by which clients route their keys. */
+  private static final Set<String> ROUTING = Set.of("slots", "nodes", "shards");
 
   private ServerCommands() {}
 
@@ -91,7 +97,10 @@ final class ServerCommands {
   }
 
   static Call cluster(Session session, Arguments words) {
-    if (words.keyword(1).equals("slots")) {
+    TopologySource topologies = session.host.topologies();
+    if (ROUTING.contains(words.keyword(1)) && !topologies.isSure()) {
+      return Call.inquiry(reply -> topologies.whenSure(() -> tellRoutes(session, words, reply)));
+    } else if (words.keyword(1).equals("slots")) {
       return session.slots();
     } else if (!words.keyword(1).equals("info")) {
       return Call.answered(describeCluster(session, words));
@@ -99,6 +108,14 @@ final class ServerCommands {
     Topology topology = session.topology();
     return Call.deferred(
         reply -> session.host.health().ask(failed -> reply.accept(topology.info(failed))));
+  }
+
+  private static void tellRoutes(Session session, Arguments words, Consumer<Resp> reply) {
+    if (words.keyword(1).equals("slots")) {
+      session.tellSlots(reply);
+    } else {
+      reply.accept(describeCluster(session, words));
+    }
   }
 
   private static Resp describeCluster(Session session, Arguments words) {

@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -171,9 +172,16 @@ public final class Session {
   }
 
   Call slots() {
+    return IoredisSlots.isAskedBy(name)
+        ? Call.inquiry(this::tellSlots)
+        : Call.answered(topology().slots());
+  }
+
+  void tellSlots(Consumer<Resp> reply) {
     Topology topology = topology();
     if (!IoredisSlots.isAskedBy(name)) {
-      return Call.answered(topology.slots());
+      reply.accept(topology.slots());
+      return;
     }
     Instance server = host.part().whole();
     ClientFinder finder =
@@ -182,13 +190,10 @@ public final class Session {
                 ? server.portsUsedBy(client)
                 : server.otherNodes.portsUsedAt(node, client);
     var slots = new IoredisSlots(visitor.address(), name, libraryVersion);
-    return Call.inquiry(
-        reply -> {
-          var _ =
-              slots
-                  .answer(topology, host.topologies(), finder)
-                  .thenAcceptAsync(reply, host.loop()::execute);
-        });
+    var _ =
+        slots
+            .answer(topology, host.topologies(), finder)
+            .thenAcceptAsync(reply, host.loop()::execute);
   }
 
   /** Whether this is a connection of that client's, and not to what it takes for a replica. */

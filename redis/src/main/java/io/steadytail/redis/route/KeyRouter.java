@@ -9,6 +9,7 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -186,8 +187,8 @@ public final class KeyRouter implements Operations {
   }
 
   @Override
-  public void probe(int nodeId) {
-    home.coordinator.probe(nodeId);
+  public Optional<Boolean> probe(int nodeId) {
+    return home.coordinator.probe(nodeId);
   }
 
   /** Null if the operation stays here. */
