@@ -7,6 +7,7 @@ import io.steadytail.client.quorum.TimedRead;
 import io.steadytail.client.quorum.WatchedRead;
 import io.steadytail.client.quorum.Write;
 import io.steadytail.core.Loop;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.MapSource;
@@ -109,12 +110,24 @@ public final class Coordinator implements Operations {
         noted(outcome, true));
   }
 
+  /** A plain write of a stored value. Replicas take a collection only from a mirror (R16). */
+  public void copy(
+      byte[] key,
+      byte[] value,
+      ValueType type,
+      Expiry expiry,
+      long deadlineNanos,
+      Outcome<Boolean> outcome) {
+    Write.start(context, key, value, type, expiry, background, deadlineNanos, noted(outcome, true));
+  }
+
   @Override
   public void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome) {
     Write.start(
         context,
         Sizes.checkKey(key),
         null,
+        ValueType.STRING,
         Expiry.NEVER,
         background,
         deadlineNanos,
@@ -162,7 +175,7 @@ public final class Coordinator implements Operations {
 
   private void write(
       byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
-    Write.start(context, key, value, expiry, background, deadlineNanos, outcome);
+    Write.start(context, key, value, ValueType.STRING, expiry, background, deadlineNanos, outcome);
   }
 
   public CoordinatorStats stats() {

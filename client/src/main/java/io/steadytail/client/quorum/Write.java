@@ -12,6 +12,7 @@ import io.steadytail.client.tally.Permit;
 import io.steadytail.client.tally.Votes;
 import io.steadytail.core.Invariant;
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
@@ -53,6 +54,7 @@ public final class Write extends Operation<Boolean> {
 
   private final byte[] key;
   private final byte @Nullable [] value;
+  private final ValueType type;
   private final Expiry expiry;
   private final boolean prompt;
   private final Votes<Held> versions = new Votes<>();
@@ -81,6 +83,7 @@ public final class Write extends Operation<Boolean> {
       Context context,
       byte[] key,
       byte @Nullable [] value,
+      ValueType type,
       Expiry expiry,
       boolean background,
       long deadlineNanos,
@@ -89,6 +92,7 @@ public final class Write extends Operation<Boolean> {
     writer = context.newWriter();
     this.key = key;
     this.value = value;
+    this.type = type;
     this.expiry = expiry;
     prompt = outcome.holdsUpReads();
   }
@@ -98,12 +102,13 @@ public final class Write extends Operation<Boolean> {
       Context context,
       byte[] key,
       byte @Nullable [] value,
+      ValueType type,
       Expiry expiry,
       boolean background,
       long deadlineNanos,
       Outcome<Boolean> outcome) {
     context.counters.add(Count.WRITES);
-    new Write(context, key, value, expiry, background, deadlineNanos, outcome)
+    new Write(context, key, value, type, expiry, background, deadlineNanos, outcome)
         .start(context.loop.nowNanos());
   }
 
@@ -384,7 +389,7 @@ public final class Write extends Operation<Boolean> {
       return;
     }
     Version version = new Version(basis.counter(), writer, 0);
-    item = new Item(key, version, expiresAtMillis(basis.time().millis()), value);
+    item = new Item(key, version, expiresAtMillis(basis.time().millis()), value, type);
     era = basis.era();
     existed = basis.existed();
     if (atWorkNanos(now) > leftNanos(now) / 2 && !seats.route.requests.areLimited(now)) {

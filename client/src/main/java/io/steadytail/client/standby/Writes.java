@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.steadytail.client.Coordinator;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.feed.FeedEvent;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Item;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
@@ -169,12 +170,15 @@ final class Writes {
       }
       Expiry expiry =
           put.expiresAtMillis() == Item.NEVER ? Expiry.NEVER : new Expiry.At(put.expiresAtMillis());
-      if (put.type() == ValueType.STRING) {
+      if (put.type() == ValueType.STRING
+          || standby.map().clusterVersion() >= ClusterVersion.REVISED_RULES) {
         this.<Boolean>insist(
-            (deadline, outcome) -> writer.put(key, put.value(), expiry, deadline, outcome),
+            (deadline, outcome) ->
+                writer.copy(key, put.value(), put.type(), expiry, deadline, outcome),
             existed -> done.run());
         return;
       }
+      // Release 0.4.0 stores a collection only so. That must wait for a failed write of the key.
       List<Command> restore =
           List.of(new Command.Restore(put.type(), put.value(), Expiry.lifeOf(expiry)));
       this.<List<Answer>>insist(

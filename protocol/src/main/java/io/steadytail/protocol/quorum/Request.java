@@ -1,7 +1,6 @@
 package io.steadytail.protocol.quorum;
 
 import io.steadytail.core.Item;
-import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.net.Bulky;
@@ -92,17 +91,12 @@ public sealed interface Request extends Message {
   /**
    * Answered by {@link Reply.Stored}.
    *
+   * @param item a collection only if a mirror sends it, from cluster version 4 on
    * @param era the lowest among the replies that the version was based on (R7)
    * @param fence of the stamps under which two replicas reserved the version
    * @param prompt whether reads wait behind it, so that it is worth an earlier commit
    */
   record Write(long id, Item item, int era, long fence, boolean prompt) implements Request, Bulky {
-    public Write {
-      if (item.type() != ValueType.STRING) {
-        throw new IllegalArgumentException("only a conditional write can store a collection");
-      }
-    }
-
     @Override
     public byte @Nullable [] value() {
       return item.value();

@@ -544,6 +544,7 @@ public final class CatchUp {
     long mark = Math.max(partition.accepted.held().mark(), forcedMark);
     if (afterLoss && forcedMark > 0) {
       partition.inherit(state.watermarks().gateInDoubt());
+      state.inherit(AcceptedLoss.erasAfterUncounted(state.eras()));
     }
     if (afterLoss || (rebuilt && rules().isAccepted(shard.self()))) {
       partition.inherit(AcceptedLoss.ceilingAfter(mark));

@@ -31,6 +31,9 @@ public record AcceptedLoss(long mark, List<Position> used) {
   /** Eight years' worth, at one a minute. */
   private static final int ERAS_PER_LOSS = 1 << 22;
 
+  /** Far more than a request outlasts, and than one holder's era lags behind another's. */
+  private static final int ERAS_PER_UNCOUNTED_LOSS = 1 << 10;
+
   private static final long COUNTERS_PER_LOSS = 1L << 38;
 
   /** More than the bids that older releases took from the clock. */
@@ -64,7 +67,16 @@ public record AcceptedLoss(long mark, List<Position> used) {
    * those returns, the copies that went on must not seem to have missed them.
    */
   public static Eras erasAfter(long mark) {
-    return new Eras(ABOVE_TIMED_ERAS + leaps(mark) * ERAS_PER_LOSS, 0, 0, 0, 0, 0);
+    return Eras.admitting(ABOVE_TIMED_ERAS + leaps(mark) * ERAS_PER_LOSS);
+  }
+
+  /**
+   * The least era after a loss that the map does not count, whose mark may bring no leap. Receipts
+   * may be gone whose results are not, so no request from before may be admitted (C6). A copy that
+   * holds such a result has also brought its request's era.
+   */
+  public static Eras erasAfterUncounted(Eras known) {
+    return Eras.admitting(known.admission() + ERAS_PER_UNCOUNTED_LOSS);
   }
 
   /** The ceiling may have gone with the disks too, and later writes must outrank theirs. */

@@ -25,6 +25,11 @@ public record Eras(int admission, int clean, int purged, long floor, long settle
    */
   private static final int OLD_COPY = -1;
 
+  /** To be inherited: it raises only the admission era. */
+  static Eras admitting(int era) {
+    return new Eras(era, 0, 0, 0, 0, 0);
+  }
+
   /** Whether the copy may hold values whose tombstones are gone elsewhere. */
   public boolean missedPurge() {
     return clean < purged;

@@ -1,11 +1,14 @@
 package io.steadytail.replica.serve;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Lookups;
 import io.steadytail.engine.Store;
+import io.steadytail.protocol.collection.Table;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
@@ -150,7 +153,7 @@ final class Acknowledgements {
   /** Stores a live write, even while catching up, or says why not. */
   private @Nullable Reason store(Link link, Partition partition, Request.Write write) {
     Item item = write.item();
-    if (!link.rights().include(Rights.WRITE)) {
+    if (!link.rights().include(Rights.WRITE) || !mayStorePlainly(link, item)) {
       return Reason.FORBIDDEN;
     }
     if (!partition.takesStoresOf(link)) {
@@ -170,6 +173,16 @@ final class Acknowledgements {
       case LAPSED -> ifVoting(partition, Reason.OLD_ERA);
       case OTHER_FENCE, UNSHARED -> ifVoting(partition, Reason.UNRESERVED);
     };
+  }
+
+  /** Only a mirror may bring a collection, and commands rely on its layout and its size. */
+  private static boolean mayStorePlainly(Link link, Item item) {
+    byte[] value = item.value();
+    return item.type() == ValueType.STRING
+        || (link instanceof MirrorLink
+            && value != null
+            && value.length <= Limits.MAX_CHANGED_VALUE_BYTES
+            && Table.isValue(item.type(), value));
   }
 
   private static Reason ifVoting(Partition partition, Reason reason) {

@@ -14,6 +14,7 @@ import io.steadytail.client.SteadytailException;
 import io.steadytail.client.standby.Checkpoint;
 import io.steadytail.client.standby.Mirror;
 import io.steadytail.client.standby.Site;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.collection.Verb;
@@ -55,9 +56,14 @@ public final class Regions {
   private int processes;
 
   public Regions(SimWorld world, Blueprint ofEast, Blueprint ofWest) {
+    this(world, ofEast, ofWest, Releases.PRESENT);
+  }
+
+  public Regions(SimWorld world, Blueprint ofEast, Blueprint ofWest, VersionRange releaseOfWest) {
     this.world = world;
     east = new SimCluster(world, ofEast);
     west = new SimCluster(world, ofWest);
+    List.of("A", "B", "C").forEach(node -> west.network().setVersions(node, releaseOfWest));
     east.found();
     west.found();
   }
@@ -145,6 +151,13 @@ public final class Regions {
               new Command.Delete(null, false),
               new Command.Typed(Verb.HSET, List.of(bytes("f"), bytes("<" + number + ">")), 0));
       return call((deadline, outcome) -> client.change(bytes(key), commands, deadline, outcome));
+    }
+
+    public CompletableFuture<Boolean> copy(String key, Found found) {
+      return call(
+          (deadline, outcome) ->
+              client.copy(
+                  bytes(key), found.value(), found.type(), Expiry.NEVER, deadline, outcome));
     }
 
     public CompletableFuture<Watched> watch(String key) {

@@ -6,7 +6,6 @@ import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation.Result;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 
@@ -45,14 +44,20 @@ class RepeatAcrossLossScenariosTest extends RoundScene {
     assertAppliedOnce();
   }
 
-  /** The map does not count this loss, so the eras leap no further. */
+  /** The map does not count this loss, so its mark brings no leap. */
   @Scenario
-  void alsoAfterAnEarlierLoss() throws Exception {
+  void alsoAfterAnEarlierLoss() {
     acceptTheLossOfAAndB();
     applyAndAdoptOlderCopies();
+    assertAppliedOnce();
+  }
 
-    cluster.history().excuseLoss(KEY); // The last check would find the same bug.
-    KnownBug.expectFailure("applied once", this::assertAppliedOnce);
+  @Scenario
+  void orAfterAnEarlierAdoption() {
+    applyAndAdoptOlderCopies();
+    assertAppliedOnce();
+    applyAndAdoptOlderCopies();
+    assertAppliedOnce();
   }
 
   private void applyAndAdoptOlderCopies() {

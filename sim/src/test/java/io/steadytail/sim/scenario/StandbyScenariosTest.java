@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.client.Expiry;
+import io.steadytail.client.Operations.Found;
 import io.steadytail.client.feed.FeedEvent;
 import io.steadytail.client.standby.Checkpoint;
 import io.steadytail.client.standby.Roles;
@@ -21,6 +22,7 @@ import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.feed.WriteGate.Role;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
@@ -109,6 +111,21 @@ class StandbyScenariosTest extends StandbyScene {
 
   private void giveHalfAnHour() {
     done(inEast.change(KEY, new Command.Expire(Life.after(1_800_000), 0, false)));
+  }
+
+  @Scenario
+  void anOlderStandbysDisputedClocksHoldUpNoHashEither() {
+    foundWithAnOlderStandby();
+    aHashWhoseExpiryLiesBetweenTheStandbysClocksIsReplaced();
+  }
+
+  @Scenario
+  void anApplicationCannotStoreACollectionPlainly() {
+    done(inEast.putHash(KEY, 1));
+    Found hash = done(inEast.watch(KEY)).found();
+
+    assertThatThrownBy(() -> done(inEast.copy("other", hash))).hasMessageContaining("may not");
+    assertThat(done(inEast.get("other"))).isEqualTo(Regions.ABSENT);
   }
 
   @Scenario
@@ -225,6 +242,7 @@ class StandbyScenariosTest extends StandbyScene {
 
   @Scenario
   void aReplicaThatMissedThePromotionProposesNothingForAMirror() {
+    foundWithAnOlderStandby();
     done(inEast.putHash(KEY, 1));
     Job mirror = markAndMirror();
     SimNode last = west.members().getLast();
@@ -282,7 +300,7 @@ class StandbyScenariosTest extends StandbyScene {
   @Scenario
   void aCheckpointPassesNoWriteThatTheStandbyLacks() {
     Job first = markAndMirror();
-    Gate writes = new Gate(west, mirrored(Request.Change.class));
+    Gate writes = stopStoresOfTheKey();
     done(inEast.putHash(KEY, 1));
     pass(500);
     first.kill();
@@ -294,15 +312,19 @@ class StandbyScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void aHashIsCopiedThoughADeadMirrorsWriteOfItWaitsForADeadNode() throws Exception {
+  void aHashIsCopiedThoughADeadMirrorsWriteOfItWaitsForADeadNode() {
     strandADeleteBeforeAHash();
 
-    KnownBug.expectFailure(
-        "the hash", () -> assertThat(done(inWest.get(KEY))).as("the hash").isEqualTo(2));
+    assertThat(done(inWest.get(KEY))).isEqualTo(2);
+    regions.awaitCaughtUp(west);
+    west.withId(2).start();
+    pass(2000);
+    assertThat(done(inWest.get(KEY))).isEqualTo(2);
   }
 
   @Scenario
   void aKeyThatCannotBeCopiedHoldsUpOnlyTheCheckpoint() {
+    foundWithAnOlderStandby();
     long writtenMillis = strandADeleteBeforeAHash();
 
     done(inEast.put("other", 3));
@@ -487,7 +509,7 @@ class StandbyScenariosTest extends StandbyScene {
     markAndMirror();
     Job swap = swap(east, west);
     Gate closing = stopRaising(Role.CLOSED).awaitCatch();
-    Gate copying = new Gate(west, mirrored(Request.Change.class));
+    Gate copying = stopStoresOfTheKey();
     done(inEast.putHash(KEY, 1));
     closing.deliver();
     pass(600);
@@ -611,7 +633,8 @@ class StandbyScenariosTest extends StandbyScene {
   void aMirrorStopsAtALossInTheSourceEvenBeforeItsFirstCheckpoint() {
     done(inEast.putHash(KEY, 1));
     regions.start(east, west, Roles::mark).await();
-    Gate checkpoints = new Gate(west, mirrored(Request.Write.class));
+    Gate checkpoints =
+        new Gate(west, mirrored(Request.Write.class).and(each -> !storesTheKey(each)));
     Job first = regions.mirror(east, west);
     pass(500);
 
@@ -695,11 +718,12 @@ class StandbyScenariosTest extends StandbyScene {
   }
 
   private Gate stopStoresOfTheKey() {
-    return new Gate(
-        west,
-        message ->
-            message instanceof Mirrored(_, Request.Write write)
-                && new String(write.item().key(), UTF_8).equals(KEY));
+    return new Gate(west, StandbyScenariosTest::storesTheKey);
+  }
+
+  private static boolean storesTheKey(Message message) {
+    return message instanceof Mirrored(_, Request.Write write)
+        && new String(write.item().key(), UTF_8).equals(KEY);
   }
 
   private boolean hasProposal(SimNode node) {

@@ -1,6 +1,7 @@
 package io.steadytail.sim.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.client.feed.FeedEvent;
@@ -8,6 +9,8 @@ import io.steadytail.client.feed.Survey;
 import io.steadytail.client.standby.Roles;
 import io.steadytail.client.standby.Switchover;
 import io.steadytail.cluster.join.SpareMap;
+import io.steadytail.core.ClusterVersion;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.Mirrored;
 import io.steadytail.protocol.feed.WriteGate.Role;
@@ -45,11 +48,23 @@ abstract class StandbyScene {
 
   void foundWithPartitions(SimWorld world, int ofEast, int ofWest) {
     Blueprint one = Blueprint.onePartition();
-    regions =
+    use(
         new Regions(
             world,
             one.withCluster(one.cluster().withPartitions(ofEast)),
-            one.withCluster(one.cluster().withPartitions(ofWest)));
+            one.withCluster(one.cluster().withPartitions(ofWest))));
+  }
+
+  /** A mirror then copies collections by conditional writes. */
+  void foundWithAnOlderStandby() {
+    Blueprint one = Blueprint.onePartition();
+    var older = new VersionRange(ClusterVersion.FIRST, ClusterVersion.FEED);
+    use(new Regions(new SimWorld(regions.world.random().nextLong()), one, one, older));
+    assertThat(west.map().clusterVersion()).isEqualTo(ClusterVersion.FEED);
+  }
+
+  private void use(Regions founded) {
+    regions = founded;
     east = regions.east;
     west = regions.west;
     inEast = regions.app(east);
