@@ -12,4 +12,4 @@
 
 **Cost.** One more round trip for those keys meanwhile.
 
-**Not done.** That node still refuses the scripts of its own clients. Only its log says why, and `status` does not.
+That node still refuses the scripts of its own clients, since it can't even compile them. `status` warns of it: `ScriptOutagesTest.theStatusNamesANodeWithNoLuaProcess`. It is no problem of health, which would hold up the restart that cures it.

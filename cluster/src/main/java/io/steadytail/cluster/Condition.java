@@ -178,6 +178,7 @@ final class Condition {
                   lease.report(),
                   heldVersion.state(),
                   site.node().indexLimit(),
+ site.node().lacksLua(),
                   figures));
         };
     site.node().inspect(answer);

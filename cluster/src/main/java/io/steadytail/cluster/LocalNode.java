@@ -44,6 +44,9 @@ public interface LocalNode {
   /** Whether a cache is still being filled after the start. */
   boolean isWarming();
 
+  /** Whether every process for scripts has failed to start. */
+  boolean lacksLua();
+
   Strain strain();
 
   IndexLimit indexLimit();

@@ -264,6 +264,10 @@ final class Diagnosis {
       String what = node.name() + " and the map differ on who holds its partitions";
       problems.add(new Problem(what, 0, null, BY_ITSELF));
     }
+    if (Boolean.TRUE.equals(report.lacksLua())) {
+      String what = node.name() + " can't start Lua, so it refuses its Redis clients' scripts";
+      warnings.add(new Problem(what, 0, null, "its log says why: mend that, or restart it"));
+    }
     examineContact(node);
     examineSetAside(node);
     boolean starved = examineRoom(node, report);

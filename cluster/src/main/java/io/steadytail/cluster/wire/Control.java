@@ -185,6 +185,7 @@ public sealed interface Control extends Message {
    * @param outOfService whether it can't catch up for that, and so is as good as dead
    * @param warming whether a cache is still being filled after its start
    * @param indexLimit null from release 0.4.0
+   * @param lacksLua whether it can start no process for scripts; null from release 0.4.0
    * @param figures counters for people and benchmarks
    */
   record Report(
@@ -208,6 +209,7 @@ public sealed interface Control extends Message {
       LeaseReport lease,
       VersionState versions,
       @JsonSetter(nulls = Nulls.SET) @Nullable IndexLimit indexLimit,
+      @JsonSetter(nulls = Nulls.SET) @Nullable Boolean lacksLua,
       JsonNode figures)
       implements Control {}
 

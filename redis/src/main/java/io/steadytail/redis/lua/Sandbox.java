@@ -1,4 +1,6 @@
 package io.steadytail.redis.lua;
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -30,6 +32,7 @@ final class Sandbox {
 
   private final CommandTable commands = new CommandTable();
   private final List<byte[]> chunks = new ArrayList<>();
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final LuaState lua;
   private @Nullable ScriptRun run;
   private boolean spoilt;
@@ -98,6 +101,7 @@ final class Sandbox {
       case "allows" ->
           Objects.requireNonNull(run).allows(text(operand)).map(may -> may ? 1 : 0).orElse(-1);
       case "seed" -> Objects.requireNonNull(run).nextSeed();
+      case "clock" -> threads.getCurrentThreadCpuTime() / 1e9;
       case "text" -> text(operand);
       case "sha1" -> bytes(ScriptCache.digestOf(text(operand)));
       case "double" -> ByteBuffer.allocate(Double.BYTES).putDouble((double) operand).array();

@@ -16,7 +16,7 @@ local FAILED_ALLOCATION = "not enough memory"
 local NO_MEMORY = "ERR the script took over 64 MiB of memory"
 
 local type, select, error, pcall, next, gcinfo = type, select, error, pcall, next, gcinfo
-local clock, sethook, yield = os.clock, debug.sethook, coroutine.yield
+local sethook, yield = debug.sethook, coroutine.yield
 
 -- Limits
 
@@ -29,6 +29,9 @@ collectgarbage("setpause", 120)
 -- The ballast counts as part of it, but is never touched, and so takes no memory.
 debug.getregistry().ballast = ballast
 local function usedKb() return gcinfo() - ballastKb end
+
+-- Lua's own clock would also count the JVM's compiler.
+local function clock() return (callHost("clock", 0)) end
 
 local stopped, deadline, run
 
@@ -173,7 +176,7 @@ local globals = {
   ipairs = ipairs, rawequal = rawequal, select = select, tonumber = tonumber, tostring = tostring,
   type = type,
   math = lock(math),
-  os = lock({ clock = clock }),
+  os = lock({ clock = os.clock }),
   string = lock(string),
   table = lock(table),
   bit = library(bit(kit)),

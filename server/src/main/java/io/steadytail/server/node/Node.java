@@ -367,6 +367,11 @@ public final class Node {
     }
 
     @Override
+    public boolean lacksLua() {
+      return settings.replica().interpreter().isBroken();
+    }
+
+    @Override
     public IndexLimit indexLimit() {
       return indexLimit;
     }

@@ -51,15 +51,28 @@ class ScriptOutagesTest {
     assertThat(refusalsOfWritingScripts()).isEmpty();
     Machine lame = centre.node(0);
     try (var noProcess = new Workers(0, Duration.ofMillis(1200))) {
-      lame.kill();
-      lame.replica = lame.replica.withInterpreter(noProcess);
-      lame.start();
-      centre.runFor(30);
+      restartWith(lame, noProcess);
       assertThat(refusalsOfWritingScripts()).isEmpty();
       lame.kill();
     }
     centre.runFor(10);
     assertThat(refusalsOfWritingScripts()).isEmpty();
+  }
+
+  @Test
+  void theStatusNamesANodeWithNoLuaProcess() {
+    assertThat(centre.status().warnings()).isEmpty();
+    Machine lame = centre.node(0);
+    try (var noProcess = new Workers(0, Duration.ofMillis(1200))) {
+      restartWith(lame, noProcess);
+
+      assertThat(centre.status().warnings())
+          .singleElement()
+          .matches(warning -> warning.what().contains("can't start Lua"));
+    }
+
+    restartWith(lame, APPENDS);
+    assertThat(centre.status().warnings()).isEmpty();
   }
 
   @Test
@@ -76,6 +89,13 @@ class ScriptOutagesTest {
     Found read = caller.call(outcome -> caller.store.read(KEY, true, caller.deadline(), outcome));
     assertThat(read.value()).asString(UTF_8).isEqualTo(VALUE);
     assertReadsWithTheTime();
+  }
+
+  private void restartWith(Machine machine, Interpreter interpreter) {
+    machine.kill();
+    machine.replica = machine.replica.withInterpreter(interpreter);
+    machine.start();
+    centre.runFor(30);
   }
 
   /** Each node is the first to propose for some of these keys. */
