@@ -43,7 +43,8 @@ Two cures were dropped on paper. If such answers wait for room, their input pile
 On real nodes those two floods closed 739 and 685 of 1,000 connections, some for the standstills below, and now close none.
 Refusing such answers whenever 4 KiB had piled up was tried first. It refused short echoes for which there was plenty of room.
 
-**Cost.** Those commands can get `REFUSED`. Thousands of pipelined `HELLO`s or `CLUSTER SLOTS` can still pile up.
+**Cost.** Those commands can get `REFUSED`. `CLUSTER`, `CONFIG`, `COMMAND` and a `HELLO` that changes nothing came under the same rule later (`otherAnswersJoinThePileOnlyIfTheyTellOfAChange`).
+A `HELLO` that changes the protocol or the name has taken effect, so its answer stays, and counts towards the limit at which clients are closed.
 
 ## The input of a crowd that has left
 

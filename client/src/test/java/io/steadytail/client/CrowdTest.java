@@ -109,7 +109,7 @@ class CrowdTest {
 
   /** These replicas never ask for hedges to stop, and one request in fifty is late. */
   @Test
-  void aClientThatRefusesReadsHardlyHedges() {
+  void aClientThatRefusesReadsHardlyHedges() throws Exception {
     Crowd crowd = new Crowd(1);
     int[] reads = new int[1];
     int[] hedges = new int[1];
@@ -129,6 +129,8 @@ class CrowdTest {
     assertThat(crowd.refused).isPositive();
     // A replica seems far slower than the rest just after one of its late replies.
     assertThat(hedges[0]).as("hedges after the first refusal").isLessThan(30);
+    KnownBug.expectFailure(
+        "none may follow it", () -> assertThat(hedges[0]).as("none may follow it").isZero());
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 /** An application that fills its heap for good while a call waits. */
 final class Hoarder {
   static final int ENDED = 42;
+  static final int STILL_OPEN = 43;
 
   private static Object[] hoard = {};
 
@@ -18,17 +19,29 @@ final class Hoarder {
     runtime.addShutdownHook(new Thread(() -> {}));
     var settings = ClientSettings.of(arguments[0]).withLoops(1).withTimeout(Duration.ofSeconds(20));
     SteadytailClient client = SteadytailClient.connect(settings);
+    boolean blocks = Boolean.parseBoolean(arguments[1]);
     Thread caller = Thread.currentThread();
     var held = new CompletableFuture<Boolean>();
     client.lanes().getFirst().loop().execute(() -> fillOnceWaiting(caller, held));
     while (!held.isDone()) {
       Thread.onSpinWait();
     }
+    if (!blocks) {
+      runtime.halt(watch(client.withTimeout(Duration.ofSeconds(1)).getAsync(new byte[1])));
+    }
     try {
       client.withTimeout(Duration.ofSeconds(1)).get(new byte[1]);
     } catch (OutOfMemoryError | SteadytailException ended) {
       runtime.halt(ENDED);
     }
+  }
+
+  /** It takes no memory. */
+  private static int watch(CompletableFuture<?> call) {
+    for (int tenths = 0; tenths < 60 && !call.isDone(); tenths++) {
+      LockSupport.parkNanos(call, 100_000_000);
+    }
+    return call.isDone() ? ENDED : STILL_OPEN;
   }
 
   private static void fillOnceWaiting(Thread caller, CompletableFuture<Boolean> held) {

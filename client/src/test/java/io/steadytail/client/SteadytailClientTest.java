@@ -20,6 +20,7 @@ import io.steadytail.protocol.quorum.QuorumCodec;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Access;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.ClusterId;
@@ -588,6 +589,19 @@ class SteadytailClientTest {
 
   @Test
   void aBlockingCallEndsThoughTheHeapStaysFull() throws Exception {
+    assertThat(hoard(/* blocks= */ true)).isEqualTo(Hoarder.ENDED);
+  }
+
+  @Test
+  void aFutureEndsThoughTheHeapStaysFull() throws Exception {
+    int status = hoard(/* blocks= */ false);
+
+    assertThat(status).isIn(Hoarder.ENDED, Hoarder.STILL_OPEN);
+    KnownBug.expectFailure(
+        "the future ends", () -> assertThat(status).as("the future ends").isEqualTo(Hoarder.ENDED));
+  }
+
+  private int hoard(boolean blocks) throws Exception {
     Process application =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
@@ -596,13 +610,14 @@ class SteadytailClientTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 Hoarder.class.getName(),
-                "127.0.0.1:" + listeners.getFirst().port())
+                "127.0.0.1:" + listeners.getFirst().port(),
+                String.valueOf(blocks))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .start();
     try {
       assertThat(application.onExit()).succeedsWithin(PATIENCE.multipliedBy(2));
-      assertThat(application.exitValue()).isEqualTo(Hoarder.ENDED);
+      return application.exitValue();
     } finally {
       application.destroyForcibly();
     }

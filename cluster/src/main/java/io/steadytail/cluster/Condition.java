@@ -178,7 +178,7 @@ final class Condition {
                   lease.report(),
                   heldVersion.state(),
                   site.node().indexLimit(),
- site.node().lacksLua(),
+                  site.node().lacksLua(),
                   figures));
         };
     site.node().inspect(answer);

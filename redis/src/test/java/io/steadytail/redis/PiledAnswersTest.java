@@ -13,51 +13,30 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** See journal/bugs/heap-passes-its-allowance.md. */
 class PiledAnswersTest {
   private static final int CLIENTS = 70;
   private static final int ECHOES = 450;
+  private static final String TEXT = "e".repeat(3500);
 
   @AutoClose("shutdown")
   private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
 
-  @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN);
+  @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN).withNodes(3);
 
   PiledAnswersTest() throws IOException {}
 
   @Test
   void clientsWhoseEchoesPileUpBehindASlowKeyStayOpen() throws Exception {
-    server.onLoop(() -> server.store.hold(true));
-    server.loop.execute(() -> server.front.setPatience(Duration.ofMillis(1)));
-    String text = "e".repeat(3500);
-    String echoes = Client.framed("ECHO", text).repeat(ECHOES);
-    List<Client> crowd = new ArrayList<>();
-    for (int i = 0; i < CLIENTS; i++) {
-      crowd.add(server.connect());
-      crowd.getLast().send("GET slow\r\n");
-    }
-    eventually(() -> assertThat(server.store.started).hasValue(CLIENTS));
-    for (Client each : crowd) {
-      var _ =
-          senders.submit(
-              () -> {
-                each.send(echoes + "CLIENT SETNAME last\r\n");
-                return true;
-              });
-    }
-    // One may overdraw, and then waits until its replies have left.
-    Client watcher = server.connect();
-    eventually(
-        () ->
-            assertThat(watcher.call("CLIENT", "LIST").split("name=last", -1))
-                .hasSizeGreaterThanOrEqualTo(CLIENTS));
-
+    List<Client> crowd = pileUpEchoesAnd("");
     server.onLoop(() -> server.store.hold(false));
     for (Client each : crowd) {
       each.reply();
       assertThat(each.replies(ECHOES))
-          .allMatch(echo -> echo.equals(text) || echo.startsWith("-REFUSED"));
+          .allMatch(echo -> echo.equals(TEXT) || echo.startsWith("-REFUSED"));
       assertThat(each.reply()).isEqualTo("+OK");
     }
   }
@@ -69,5 +48,53 @@ class PiledAnswersTest {
 
     client.reply();
     assertThat(client.replies(20_000)).containsOnly("hello");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HELLO 2,true",
+    "CLUSTER SLOTS,true",
+    "CONFIG GET *,true",
+    "COMMAND INFO get,true",
+    "HELLO 2 SETNAME other,false"
+  })
+  void otherAnswersJoinThePileOnlyIfTheyTellOfAChange(String command, boolean refused)
+      throws Exception {
+    List<Client> crowd = pileUpEchoesAnd(command + "\r\n");
+    server.onLoop(() -> server.store.hold(false));
+
+    List<String> replies = new ArrayList<>();
+    for (Client each : crowd) {
+      replies.add(each.replies(ECHOES + 2).getLast());
+    }
+    assertThat(replies.stream().anyMatch(reply -> reply.startsWith("-REFUSED"))).isEqualTo(refused);
+  }
+
+  private List<Client> pileUpEchoesAnd(String more) throws Exception {
+    server.onLoop(() -> server.store.hold(true));
+    server.loop.execute(() -> server.front.setPatience(Duration.ofMillis(1)));
+    String echoes = Client.framed("ECHO", TEXT).repeat(ECHOES);
+    List<Client> crowd = new ArrayList<>();
+    for (int i = 0; i < CLIENTS; i++) {
+      crowd.add(server.connect());
+      crowd.getLast().send("GET slow\r\n");
+    }
+    eventually(() -> assertThat(server.store.started).hasValue(CLIENTS));
+    for (Client each : crowd) {
+      var _ =
+          senders.submit(
+              () -> {
+                each.send(echoes + more + "CLIENT SETNAME last\r\n");
+                return true;
+              });
+    }
+    // One may overdraw, and then waits until its replies have left.
+    Client watcher = server.connect();
+    eventually(
+        () ->
+            assertThat(watcher.call("CLIENT", "LIST").split("name=last", -1))
+                .hasSizeGreaterThanOrEqualTo(CLIENTS));
+
+    return crowd;
   }
 }

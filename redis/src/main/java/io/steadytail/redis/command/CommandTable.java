@@ -106,18 +106,12 @@ public final class CommandTable {
     local("readonly", 1, (session, _) -> session.setReadOnly(true));
     local("readwrite", 1, (session, _) -> session.setReadOnly(false));
     local("asking", 1, (_, _) -> Resp.OK);
-    add(
-        new Command(
-            "info",
-            -1,
-            Keys.NONE,
-            READ,
-            (session, words) -> Info.plan(session, words).onlyTelling()));
+    addTelling("info", -1, Info::plan);
     telling("time", 1, (session, _) -> ServerCommands.time(session));
     local("slowlog", -2, ServerCommands::slowLog);
-    local("config", -2, (_, words) -> ServerCommands.config(words));
-    add(new Command("cluster", -2, Keys.NONE, READ, ServerCommands::cluster));
-    local("command", -1, (_, words) -> command(words));
+    telling("config", -2, (_, words) -> ServerCommands.config(words));
+    addTelling("cluster", -2, ServerCommands::cluster);
+    telling("command", -1, (_, words) -> command(words));
 
     // Cluster clients send only commands that COMMAND lists, so these must be listed to be heard.
     for (Unsupported kind : Unsupported.values()) {
@@ -197,7 +191,10 @@ public final class CommandTable {
   }
 
   private void telling(String name, int arity, BiFunction<Session, Arguments, Resp> answer) {
-    Handler plain = answering(answer);
+    addTelling(name, arity, answering(answer));
+  }
+
+  private void addTelling(String name, int arity, Handler plain) {
     Handler handler = (session, words) -> plain.plan(session, words).onlyTelling();
     add(new Command(name, arity, Keys.NONE, READ, handler));
   }

@@ -3,6 +3,7 @@ package io.steadytail.redis.command;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.transport.Credentials;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The handshake, and the other commands about the connection itself. */
@@ -35,7 +36,9 @@ final class ConnectionCommands {
     } else if (session.isAnonymous()) {
       throw new Rejected("NOAUTH log in first, with AUTH or HELLO <proto> AUTH <user> <pass>");
     }
-    return Call.answered(greet(session, protocol, newName));
+    boolean changes = session.resp3 != (protocol == 3) || !Arrays.equals(newName, session.name);
+    Call call = Call.answered(greet(session, protocol, newName));
+    return changes ? call : call.onlyTelling();
   }
 
   private static Resp greet(Session session, long protocol, byte @Nullable [] name) {

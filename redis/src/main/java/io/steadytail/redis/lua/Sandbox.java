@@ -1,6 +1,4 @@
 package io.steadytail.redis.lua;
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -16,6 +14,8 @@ import io.steadytail.redis.script.Invocation;
 import io.steadytail.redis.script.ScriptCache;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
