@@ -1,4 +1,14 @@
 package io.steadytail.redis;
+import io.steadytail.protocol.collection.Verb;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Command;
+import java.lang.management.ManagementFactory;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Stream;
+import io.steadytail.testkit.KnownBug;
+import java.time.Duration;
 
 import static io.steadytail.testkit.process.Shell.eventually;
 import static java.util.stream.Collectors.joining;
@@ -35,6 +45,22 @@ class HeavyTransactionTest {
           .doesNotContain("[m");
       assertThat(client.call("ZCARD", "k")).isEqualTo(":4000");
     }
+  }
+
+  /** An open bug: it runs at a stretch on a loop, whose reads should take under 5 ms. */
+  @Test
+  void theLongestLegalCommandLeavesOtherReadsTheirTime() throws Exception {
+    List<byte[]> words =
+        IntStream.range(0, 60_000).boxed().flatMap(i -> Stream.of("13.4", "52.5", Integer.toString(i, 36))).map(word -> word.getBytes(UTF_8)).toList();
+    List<Command> fill = List.of(new Command.Typed(Verb.GEOADD, words, 0));
+    var thread = ManagementFactory.getThreadMXBean();
+
+    long before = thread.getCurrentThreadCpuTime();
+    var applied = Commands.apply(fill, Content.ABSENT, 0);
+    var took = Duration.ofNanos(thread.getCurrentThreadCpuTime() - before);
+
+    assertThat(applied.answers()).allMatch(Answer::isDone);
+    KnownBug.expectFailure("CPU time", () -> assertThat(took).as("CPU time").isLessThan(Duration.ofMillis(5)));
   }
 
   @Test
