@@ -25,10 +25,22 @@ class ClocksDisagreeTest {
   }
 
   @Test
-  void aTransactionRefusesOnlyItsTimeLeft() throws IOException {
+  void aTransactionOfReadsRefusesOnlyItsTimeLeft() throws IOException {
     assertThat(client.pipeline("MULTI", "GET k", "TTL k", "EXEC").getLast())
         .startsWith("[1, -REFUSED");
+  }
+
+  /** Clients raise any one error of a transaction, so "not applied" must hold for all of it. */
+  @Test
+  void aTransactionThatWritesIsRefusedAsAWhole() throws IOException {
+    server.store.refusesLives = true;
+
     assertThat(client.pipeline("MULTI", "INCR k", "TTL k", "EXEC").getLast())
-        .startsWith("[:2, -REFUSED");
+        .startsWith("-REFUSED");
+    assertThat(client.pipeline("WATCH k", "MULTI", "PTTL k", "GETDEL k", "EXEC").getLast())
+        .startsWith("-REFUSED");
+
+    assertThat(client.pipeline("MULTI", "INCR k", "EXPIRETIME k", "EXEC").getLast())
+        .isEqualTo("[:2, :7]");
   }
 }

@@ -1,26 +1,26 @@
 package io.steadytail.redis;
-import io.steadytail.protocol.collection.Verb;
-import io.steadytail.protocol.change.Answer;
-import io.steadytail.protocol.change.Content;
-import io.steadytail.protocol.change.Commands;
-import io.steadytail.protocol.change.Command;
-import java.lang.management.ManagementFactory;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.Stream;
-import io.steadytail.testkit.KnownBug;
-import java.time.Duration;
 
 import static io.steadytail.testkit.process.Shell.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.collection.Verb;
 import io.steadytail.redis.pipeline.Traffic;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HeavyTransactionTest {
@@ -51,7 +51,11 @@ class HeavyTransactionTest {
   @Test
   void theLongestLegalCommandLeavesOtherReadsTheirTime() throws Exception {
     List<byte[]> words =
-        IntStream.range(0, 60_000).boxed().flatMap(i -> Stream.of("13.4", "52.5", Integer.toString(i, 36))).map(word -> word.getBytes(UTF_8)).toList();
+        IntStream.range(0, 60_000)
+            .boxed()
+            .flatMap(i -> Stream.of("13.4", "52.5", Integer.toString(i, 36)))
+            .map(word -> word.getBytes(UTF_8))
+            .toList();
     List<Command> fill = List.of(new Command.Typed(Verb.GEOADD, words, 0));
     var thread = ManagementFactory.getThreadMXBean();
 
@@ -60,7 +64,8 @@ class HeavyTransactionTest {
     var took = Duration.ofNanos(thread.getCurrentThreadCpuTime() - before);
 
     assertThat(applied.answers()).allMatch(Answer::isDone);
-    KnownBug.expectFailure("CPU time", () -> assertThat(took).as("CPU time").isLessThan(Duration.ofMillis(5)));
+    KnownBug.expectFailure(
+        "CPU time", () -> assertThat(took).as("CPU time").isLessThan(Duration.ofMillis(5)));
   }
 
   @Test

@@ -48,6 +48,13 @@ public final class Commands {
     }
   }
 
+  /**
+   * A look whose whole request is refused unless the time is known. It is an expiry whose
+   * conditions never hold, so that every release runs it.
+   */
+  public static final Command TIMED_LOOK =
+      new Expire(Life.after(1), Expire.IF_ENDLESS | Expire.IF_EXPIRING, false);
+
   private Commands() {}
 
   public static boolean readValue(List<Command> commands) {

@@ -104,11 +104,12 @@ final class ReadCommands {
 
   static Call timeLeft(Arguments words, int unitMillis) {
     return describeExpiry(
-        words,
-        found ->
-            found.ttlMillis() == Found.UNKNOWN_TTL
-                ? CLOCKS_DISAGREE
-                : rounded(found.ttlMillis(), unitMillis));
+            words,
+            found ->
+                found.ttlMillis() == Found.UNKNOWN_TTL
+                    ? CLOCKS_DISAGREE
+                    : rounded(found.ttlMillis(), unitMillis))
+        .needingTime();
   }
 
   static Call expiryTime(Arguments words, int unitMillis) {
@@ -157,7 +158,7 @@ final class ReadCommands {
     return new KeyFilter(() -> new Glob(pattern), pattern.length);
   }
 
-  private static Call describeExpiry(Arguments words, Function<Found, Resp> expiring) {
+  private static ReadCall describeExpiry(Arguments words, Function<Found, Resp> expiring) {
     return describe(
         words, NO_SUCH_KEY, found -> found.ttlMillis() == -1 ? NO_EXPIRY : expiring.apply(found));
   }
@@ -167,11 +168,11 @@ final class ReadCommands {
   }
 
   /** A read of the first key alone, whatever words follow it. */
-  static Call look(Arguments words, boolean withValue, Function<@Nullable Found, Resp> format) {
+  static ReadCall look(Arguments words, boolean withValue, Function<@Nullable Found, Resp> format) {
     return new ReadCall(new byte[][] {words.key(1)}, withValue, found -> format.apply(found[0]));
   }
 
-  private static Call describe(Arguments words, Resp absent, Function<Found, Resp> present) {
+  private static ReadCall describe(Arguments words, Resp absent, Function<Found, Resp> present) {
     return look(words, false, only -> only == null ? absent : present.apply(only));
   }
 

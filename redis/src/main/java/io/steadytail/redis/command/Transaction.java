@@ -41,6 +41,10 @@ final class Transaction {
   private final @Nullable Watching watching;
   private byte @Nullable [] key;
   private boolean writes;
+
+  /** The place of a read that needs the time, if any. */
+  private int timedAtom = -1;
+
   private int weight;
   private int valuesShown;
   private long commandBytes;
@@ -97,6 +101,9 @@ final class Transaction {
     }
     key = call.firstKey();
     writes |= call.writes();
+    if (call instanceof ReadCall read && read.needsTime()) {
+      timedAtom = atoms.size();
+    }
     return queue(atom, call.heldBytes());
   }
 
@@ -136,6 +143,10 @@ final class Transaction {
   Call exec(Host host) {
     if (abortedBy != null) {
       return Call.answered(abortedBy);
+    }
+    if (writes && timedAtom >= 0) {
+      // Its own refusal would come after the writes, and say "not applied".
+      atoms.set(timedAtom, new Atom(Commands.TIMED_LOOK, atoms.get(timedAtom).format()));
     }
     if (watching != null && !watching.hasBegun()) {
       // A pool may have passed the connection to someone who has no watch, and looks for no nil.

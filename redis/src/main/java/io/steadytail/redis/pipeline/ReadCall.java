@@ -34,6 +34,7 @@ public final class ReadCall extends KeyByKey {
   /** How many commands that takes. */
   int commands = 1;
 
+  private boolean needsTime;
   private int valueBytes;
   private long crowdedOutBytes;
   private @Nullable Resp error;
@@ -53,6 +54,16 @@ public final class ReadCall extends KeyByKey {
     read.works = true;
     read.heldBytes += atom.heldBytes();
     return read;
+  }
+
+  /** Its reply can be a refusal while the time is not known. */
+  public ReadCall needingTime() {
+    needsTime = true;
+    return this;
+  }
+
+  public boolean needsTime() {
+    return needsTime;
   }
 
   @Override

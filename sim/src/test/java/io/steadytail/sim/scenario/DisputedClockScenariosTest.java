@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Life;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.PeerMessage;
@@ -30,6 +31,23 @@ class DisputedClockScenariosTest extends Scene {
       assertRefused(finish(startPut(new Expiry.After(2000))));
       assertRefused(finish(change(client, putIfAbsent(Life.after(2000)))));
     }
+  }
+
+  @Scenario
+  void aTimedLookWaitsForTheTimeAndChangesNothing() {
+    String value = saved(startPut(new Expiry.After(2 * DAY_MILLIS))).value();
+    long expiry = entryOn(a, KEY).expiresAtMillis();
+    c.crash();
+    a.setClockErrorMillis(HOUR_MILLIS);
+    pass(300);
+
+    assertRefused(finish(change(client, Commands.TIMED_LOOK)));
+
+    a.setClockErrorMillis(0);
+    pass(300);
+    saved(change(client, Commands.TIMED_LOOK));
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+    assertThat(entryOn(a, KEY).expiresAtMillis()).isEqualTo(expiry);
   }
 
   @Scenario
