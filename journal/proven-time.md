@@ -15,7 +15,7 @@ The first came from counting on from a peer's last reading, the second from step
 | **Read the own clock before a ping and after its answer, and take the least of those and the peer's reading** | Chosen. It needs no margin and no field in a message |
 
 If the own clock is right at either end, that reading has been reached. If it is wrong at both ends, it was wrong in between, so the peer's was right. What is left is a clock
-that is put right and goes wrong again within one round trip, while the other is wrong for just that time. No reading can show that. If a reading does show it, the ping proves nothing.
+that is put right and goes wrong again within one round trip, while the other is wrong for just that time. No reading need show that, but [Linux reports it](bugs/clocks-fast-in-turn.md).
 
 The proof is up to a ping interval old. So a replica that meets an expiry which it can't yet prove pings at once, with one such ping on its way to each peer at most. The coordinator already asked again
 in that case, after 0.25 ms. The earlier page had feared "a further round trip and a retry" for every such read. That is what it costs, once for a shard, beside the sync of the tombstone that the read waits for anyway.

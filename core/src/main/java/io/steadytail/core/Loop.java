@@ -22,6 +22,11 @@ public interface Loop {
   /** Unix time, which may be wrong or jump. Only expiry, leases and displays read it. */
   long wallMillis();
 
+  /** Changes whenever the wall clock is set. It may cost a system call. */
+  default long clockSettings() {
+    return 0;
+  }
+
   RandomGenerator random();
 
   /**

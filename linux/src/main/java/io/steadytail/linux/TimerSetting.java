@@ -26,10 +26,14 @@ public final class TimerSetting {
 
   /** Zero stops the timer. Either way it is no longer readable. */
   public void set(int timer, long delayNanos) {
-    setting.set(JAVA_LONG, SECONDS, delayNanos / SECOND);
-    setting.set(JAVA_LONG, NANOS, delayNanos % SECOND);
+    set(timer, 0, delayNanos);
+  }
+
+  void set(int timer, int flags, long nanos) {
+    setting.set(JAVA_LONG, SECONDS, nanos / SECOND);
+    setting.set(JAVA_LONG, NANOS, nanos % SECOND);
     try {
-      int unused = (int) SET_TIME.invokeExact(timer, 0, setting.address(), 0L);
+      int unused = (int) SET_TIME.invokeExact(timer, flags, setting.address(), 0L);
     } catch (Throwable cause) {
       throw new AssertionError("a downcall throws nothing", cause);
     }

@@ -136,7 +136,7 @@ class PeerCodecFuzzTest {
     Stream<Message> others =
         Stream.of(
             new PeerMessage.Ping(1, 2),
-            new PeerMessage.Pong(2, 5, List.of(3, 4), Fitness.FULL, 6, new Pulse(7, 8)),
+            new PeerMessage.Pong(2, 5, 9, List.of(3, 4), Fitness.FULL, 6, new Pulse(7, 8)),
             new PeerMessage.Claim(1, 7, 8, 6, 2),
             new PeerMessage.Verdict(8, true),
             new PeerMessage.AskSums(8, List.of(7, 9)),

@@ -13,6 +13,7 @@ public final class SimLoop implements Loop {
   private final ArrayDeque<SimWorld.Event> backlog = new ArrayDeque<>();
   private @Nullable ArrayDeque<Runnable> heldComputations;
   private long clockErrorMillis;
+  private long clockSettings;
   private long leaptNanos;
   private long suspendedNanos;
   private @Nullable Suspension suspension;
@@ -54,6 +55,11 @@ public final class SimLoop implements Loop {
   @Override
   public long wallMillis() {
     return world.wallMillis() + clockErrorMillis;
+  }
+
+  @Override
+  public long clockSettings() {
+    return clockSettings;
   }
 
   @Override
@@ -102,6 +108,7 @@ public final class SimLoop implements Loop {
 
   /** Makes the wall clock jump to this far from the right time. */
   public void setClockErrorMillis(long errorMillis) {
+    clockSettings += errorMillis == clockErrorMillis ? 0 : 1;
     clockErrorMillis = errorMillis;
   }
 

@@ -7,6 +7,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.internal.PlatformDependent;
 import io.steadytail.core.Loop;
 import io.steadytail.linux.BootClock;
+import io.steadytail.linux.ClockSettings;
 import io.steadytail.linux.ShortSlices;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
@@ -103,6 +104,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public long wallMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public long clockSettings() {
+    return Epoll.isAvailable() ? WallClock.SETTINGS.count() : 0;
+  }
+
+  /** Loaded at its first use, which a client never makes. */
+  private static final class WallClock {
+    static final ClockSettings SETTINGS = new ClockSettings();
   }
 
   @Override

@@ -98,7 +98,7 @@ final class Answering {
     return new Answer(
         partition.id,
         partition.stamp(),
-        partition.state.eras().purged(),
+        partition.state.eras().tombstonesPurged(),
         partition.state.watermarks().loss().mark(),
         partition.time.leastMillis(),
         verdicts,

@@ -9,6 +9,8 @@ import io.steadytail.protocol.quorum.Stamp;
  * or an earlier one, whether or not it has gone yet. Unless it is an old copy, each failed write
  * that it holds is one that the members still hold or wait for.
  *
+ * @param spared by how many eras the last purge of tombstones is before {@code purged}. It comes
+ *     first, so that while it is zero the hash is that of release 0.4.0
  * @param admission stores based on replies more than one era before it are refused
  * @param clean the last era that it entered while it took part in purging, or was sifted in
  * @param purged the era of the last purge that it knows of
@@ -17,13 +19,23 @@ import io.steadytail.protocol.quorum.Stamp;
  * @param forgotten no tombstone above it is gone. Every write that some member lacks exceeds it, or
  *     follows a version that the member holds
  */
-public record Eras(int admission, int clean, int purged, long floor, long settled, long forgotten) {
+public record Eras(
+    int spared, int admission, int clean, int purged, long floor, long settled, long forgotten) {
   public static final Eras FIRST = new Eras(0, 0, 0, 0, 0, 0);
 
   /**
    * An old copy counts as having missed every purge, so nobody takes from it until it is sifted.
    */
   private static final int OLD_COPY = -1;
+
+  public Eras(int admission, int clean, int purged, long floor, long settled, long forgotten) {
+    this(0, admission, clean, purged, floor, settled, forgotten);
+  }
+
+  /** The era of the last purge that took more than records. The feed goes by it (R15). */
+  public int tombstonesPurged() {
+    return purged - spared;
+  }
 
   /** To be inherited: it raises only the admission era. */
   static Eras admitting(int era) {
@@ -61,6 +73,7 @@ public record Eras(int admission, int clean, int purged, long floor, long settle
   /** Takes on everything that a peer knows. Being clean can't be inherited. */
   public Eras inheriting(Eras peer) {
     return new Eras(
+        Math.max(purged, peer.purged) - Math.max(tombstonesPurged(), peer.tombstonesPurged()),
         Math.max(admission, peer.admission),
         clean,
         Math.max(purged, peer.purged),
@@ -70,23 +83,27 @@ public record Eras(int admission, int clean, int purged, long floor, long settle
   }
 
   public Eras withClean(int era) {
-    return new Eras(admission, era, purged, floor, settled, forgotten);
+    return new Eras(spared, admission, era, purged, floor, settled, forgotten);
   }
 
   public Eras next() {
-    return new Eras(admission + 1, admission + 1, purged, floor, settled, forgotten);
+    return new Eras(spared, admission + 1, admission + 1, purged, floor, settled, forgotten);
   }
 
   public Eras withFloor(long higher) {
-    return new Eras(admission, clean, purged, Math.max(floor, higher), settled, forgotten);
+    return new Eras(spared, admission, clean, purged, Math.max(floor, higher), settled, forgotten);
   }
 
   public Eras purging(int era, long settledFloor) {
-    return new Eras(
-        admission, clean, Math.max(purged, era), floor, Math.max(settled, settledFloor), forgotten);
+    return inheriting(new Eras(0, 0, era, 0, settledFloor, 0));
+  }
+
+  /** The same for a purge that leaves the tombstones. To all but the feed it is like any other. */
+  public Eras purgingRecords(int era, long settledFloor) {
+    return inheriting(new Eras(era, 0, 0, era, 0, settledFloor, 0));
   }
 
   public Eras forgetting(long counter) {
-    return new Eras(admission, clean, purged, floor, settled, Math.max(forgotten, counter));
+    return new Eras(spared, admission, clean, purged, floor, settled, Math.max(forgotten, counter));
   }
 }

@@ -196,6 +196,9 @@ public final class Peer implements Receiver {
         pongIsCurrent = true;
         clock.record(fresh.wallMillis(), fresh.pingSentNanos(), heardNanos);
         ownClock.record(loop.wallMillis(), heardNanos, heardNanos);
+        // Each process counts from zero.
+        clock.noteSettings(fresh.life() + fresh.clockSettings());
+        ownClock.noteSettings(loop.clockSettings());
         provenTime.advance();
       }
       case Exchange exchange when exchange.from() == node -> answer(exchange.call(), exchange);
@@ -259,6 +262,7 @@ public final class Peer implements Receiver {
   private void ping(Link through) {
     long now = loop.nowNanos();
     ownClock.record(loop.wallMillis(), now, now);
+    ownClock.noteSettings(loop.clockSettings());
     if (through.send(new Ping(self, now))) {
       provenTime.begin();
     }

@@ -93,6 +93,7 @@ public final class PeerCodec implements Codec {
     return PeerProto.Pong.newBuilder()
         .setPingSentNanos(pong.pingSentNanos())
         .setWallMillis(pong.wallMillis())
+        .setClockSettings(pong.clockSettings())
         .addAllSilentNodes(pong.silentNodes())
         .setFitness(twin(pong.fitness(), PeerProto.Fitness::valueOf))
         .setLife(pong.life())
@@ -105,6 +106,7 @@ public final class PeerCodec implements Codec {
     return new Pong(
         pong.getPingSentNanos(),
         pong.getWallMillis(),
+        pong.getClockSettings(),
         List.copyOf(pong.getSilentNodesList()),
         twin(pong.getFitness(), Fitness::valueOf),
         pong.getLife(),

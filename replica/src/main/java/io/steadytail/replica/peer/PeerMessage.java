@@ -13,6 +13,7 @@ public sealed interface PeerMessage extends Message {
    * Shows that a shard is alive.
    *
    * @param pingSentNanos repeats the ping's, which bounds how old the clock reading is
+   * @param clockSettings changes whenever that clock is set. Release 0.4.0 sends zero
    * @param silentNodes whom it would go on without: they step aside, or have long been silent
    * @param life new at each start, and the same as in its bids
    * @param pulse the last that its disk has saved
@@ -20,6 +21,7 @@ public sealed interface PeerMessage extends Message {
   record Pong(
       long pingSentNanos,
       long wallMillis,
+      long clockSettings,
       List<Integer> silentNodes,
       Fitness fitness,
       long life,

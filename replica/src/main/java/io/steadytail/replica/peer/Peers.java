@@ -34,6 +34,7 @@ public final class Peers {
   private final Int2ObjectHashMap<Member> byId = new Int2ObjectHashMap<>();
 
   private List<Integer> silentNodes = List.of();
+  private int clusterVersion;
   private Fitness ownFitness = Fitness.WELL;
   private Pulse ownPulse = Pulse.NONE;
   private long storedNanos;
@@ -75,7 +76,13 @@ public final class Peers {
     return ownClock;
   }
 
+  /** The highest that a map has shown, so every member's release has it (R14). */
+  public int clusterVersion() {
+    return clusterVersion;
+  }
+
   public void onMap(ClusterMap map) {
+    clusterVersion = Math.max(clusterVersion, map.clusterVersion());
     if (!members.equals(map.members())) {
       members = map.members();
       byId.clear();
@@ -151,7 +158,14 @@ public final class Peers {
   }
 
   public Pong pong(PeerMessage.Ping ping) {
-    return new Pong(ping.sentNanos(), loop.wallMillis(), silentNodes, ownFitness, life(), ownPulse);
+    return new Pong(
+        ping.sentNanos(),
+        loop.wallMillis(),
+        loop.clockSettings(),
+        silentNodes,
+        ownFitness,
+        life(),
+        ownPulse);
   }
 
   public PeerMessage.Verdict judge(PeerMessage.Claim claim) {

@@ -65,6 +65,7 @@ public final class Protos {
 
   public static FieldsProto.Eras write(Eras eras) {
     return FieldsProto.Eras.newBuilder()
+        .setSpared(eras.spared())
         .setAdmission(eras.admission())
         .setClean(eras.clean())
         .setPurged(eras.purged())
@@ -76,6 +77,7 @@ public final class Protos {
 
   public static Eras read(FieldsProto.Eras eras) {
     return new Eras(
+        eras.getSpared(),
         eras.getAdmission(),
         eras.getClean(),
         eras.getPurged(),

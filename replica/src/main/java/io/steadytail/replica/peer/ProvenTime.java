@@ -4,7 +4,8 @@ package io.steadytail.replica.peer;
  * The time that two clocks prove to have come (R7).
  *
  * <p>One is read twice, and the other in between. Only one clock is wrong at a time, so the least
- * of the three readings has been reached. No reading is counted on from: the monotonic clock that
+ * of the three readings has been reached, unless the first was right only in between. It must then
+ * have been set, which voids the proof. No reading is counted on from: the monotonic clock that
  * would do so may leap.
  */
 public final class ProvenTime {
@@ -20,6 +21,7 @@ public final class ProvenTime {
 
   private Awaited awaited = Awaited.FIRST;
   private long firstNanos;
+  private long firstSettings;
   private long latestNanos;
   private long leastMillis;
 
@@ -47,6 +49,7 @@ public final class ProvenTime {
       leastMillis = Long.MAX_VALUE;
       take(outer, Awaited.BETWEEN);
       firstNanos = latestNanos;
+      firstSettings = outer.settings();
     }
   }
 
@@ -57,9 +60,15 @@ public final class ProvenTime {
     }
     if (awaited == Awaited.LAST && outer.wasAskedSince(latestNanos)) {
       take(outer, Awaited.FIRST);
-      // A clock that has jumped meanwhile may have been right just when the other was wrong.
-      millis = outer.hasRunSince(firstNanos) ? leastMillis : millis;
+      millis = mayHaveTakenTurns() ? millis : leastMillis;
     }
+  }
+
+  /** Readings miss a step that was undone, and a machine reports none that is hidden from it. */
+  private boolean mayHaveTakenTurns() {
+    return outer.settings() != firstSettings
+        || !outer.hasRunSince(firstNanos)
+        || !inner.hasRunSince(firstNanos);
   }
 
   private void take(WatchedClock clock, Awaited next) {

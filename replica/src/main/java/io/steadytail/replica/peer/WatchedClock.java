@@ -19,6 +19,7 @@ public final class WatchedClock {
   private final Reading last = new Reading();
   private final Steps steps = new Steps();
   private boolean known;
+  private long settings;
 
   /**
    * @param freshNanos how long a reading counts. After a longer silence the clock may have done
@@ -39,6 +40,15 @@ public final class WatchedClock {
     }
     known = true;
     steps.record(wallMillis, answeredNanos);
+  }
+
+  /** Notes a number that changes whenever the clock is set, as its own machine reports that. */
+  void noteSettings(long count) {
+    settings = count;
+  }
+
+  long settings() {
+    return settings;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.steadytail.replica.purge;
 
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
 import io.steadytail.protocol.map.Placement;
@@ -13,6 +14,7 @@ import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Watermarks;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A sealed pair needs no word from the third, whose votes count for nothing until it has caught
  * up, and which then finds that it missed a purge (R8). That makes its disk known bad for a while.
  * So a pair readies a proof as the index fills, and uses it only when room is short.
+ *
+ * <p>While a consumer holds a mark back, further marks take the same steps for the records alone.
  */
 final class Proof {
   private static final int HURRIED_ERAS_PER_INTERVAL = 10;
@@ -52,6 +56,9 @@ final class Proof {
 
   /** A pair's earlier mark, which waits only for room to be short. */
   private @Nullable PurgeMark ready;
+
+  /** A later mark, while the saved one waits for a consumer. */
+  private @Nullable PurgeMark ofRecords;
 
   private int era;
   private long eraSinceNanos;
@@ -73,6 +80,7 @@ final class Proof {
   void cancel() {
     begun = null;
     ready = null;
+    ofRecords = null;
   }
 
   /** Takes the step that is due. Returns the mark up to which entries may now go, if any. */
@@ -82,11 +90,14 @@ final class Proof {
       return null;
     }
     PurgeMark mark = state.purgeMark();
-    if (mark != null && isProven(mark)) {
+    if (mark != null && isProven(mark) && takesTombstones(mark)) {
       return mark;
     }
-    if (ready != null && isProven(ready)) {
+    if (ready != null && isProven(ready) && takesTombstones(ready)) {
       return ready;
+    }
+    if (ofRecords != null && isProven(ofRecords)) {
+      return ofRecords;
     }
     if (!barrier.isOpen() || (state.isSealed() && !pairNeedsRoom(0.5))) {
       return null;
@@ -94,7 +105,7 @@ final class Proof {
     if (ready != null && state.isSealed() && pairNeedsRoom(1) && isRipe(ready)) {
       finish(ready);
     } else if (mark == null) {
-      mark();
+      mark(this::keep);
     } else if (!partition.isWhole()) {
       return null; // The whole members take the other steps.
     } else if (!isRipe(mark)) {
@@ -111,9 +122,15 @@ final class Proof {
   /** Call it once all that the mark covers is gone, or must stay for other reasons. */
   void onPurged(PurgeMark mark) {
     ready = null;
+    ofRecords = mark.equals(ofRecords) ? null : ofRecords;
     if (mark.equals(state.purgeMark())) {
       state.dropPurgeMark();
     }
+  }
+
+  /** Whether a proven mark lets more than its records go. */
+  boolean takesTombstones(PurgeMark mark) {
+    return state.eras().tombstonesPurged() >= mark.era();
   }
 
   /** Without its tombstone, a record would look like a proposal that is yet to be committed. */
@@ -129,7 +146,12 @@ final class Proof {
     return eras.purged() >= mark.era() && eras.forgotten() >= floor;
   }
 
-  private void mark() {
+  private void keep(PurgeMark mark) {
+    state.keepPurgeMark(mark);
+    partition.saveCursors();
+  }
+
+  private void mark(Consumer<PurgeMark> made) {
     if (begun == null && partition.awaitsPurge()) {
       long highest = shard.store().size(partition.id).highestTombstoneCounter();
       // Peers have pulled this head only if they saw a floor that it did not show before.
@@ -139,10 +161,8 @@ final class Proof {
       announce();
     } else if (begun != null && barrier.stable().floor() >= begun.floor()) {
       // Peers' eras are inherited on first contact, so ours is the highest.
-      state.keepPurgeMark(
-          new PurgeMark(begun.sequence(), begun.floor(), state.eras().admission() + 2));
+      made.accept(new PurgeMark(begun.sequence(), begun.floor(), state.eras().admission() + 2));
       begun = null;
-      partition.saveCursors();
     }
   }
 
@@ -164,15 +184,42 @@ final class Proof {
 
   private void finish(PurgeMark mark) {
     Eras eras = state.eras();
-    if (eras.purged() < eraOf(mark) || eras.settled() < mark.floor()) {
+    if (eras.tombstonesPurged() < eraOf(mark) || eras.settled() < mark.floor()) {
       if (awaitsConsumer(eraOf(mark))) {
+        advanceRecords();
         return;
       }
       if (!awaitsNewcomer(eraOf(mark))) {
         state.settlePurge(eraOf(mark), mark.floor());
         announce();
       }
-    } else if (state.isSealed() || barrier.stable().settled() >= mark.floor()) {
+    } else {
+      forget(mark);
+    }
+  }
+
+  /** No consumer needs records. Release 0.4.0 would take the tombstones with them. */
+  private void advanceRecords() {
+    if (state.isSealed() || shard.peers().clusterVersion() < ClusterVersion.REVISED_RULES) {
+      return;
+    }
+    Eras eras = state.eras();
+    if (ofRecords == null) {
+      if (!partition.records.isEmpty()) {
+        mark(made -> ofRecords = made);
+      }
+    } else if (!isRipe(ofRecords)) {
+      endEra();
+    } else if (eras.purged() >= ofRecords.era() && eras.settled() >= ofRecords.floor()) {
+      forget(ofRecords);
+    } else if (!awaitsNewcomer(ofRecords.era())) {
+      state.inherit(eras.purgingRecords(ofRecords.era(), ofRecords.floor()));
+      announce();
+    }
+  }
+
+  private void forget(PurgeMark mark) {
+    if (state.isSealed() || barrier.stable().settled() >= mark.floor()) {
       // Each of a pair holds every write as it is.
       state.forgetUpTo(mark.floor());
       announce();

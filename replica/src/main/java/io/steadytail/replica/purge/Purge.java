@@ -83,7 +83,8 @@ public final class Purge {
                 purging = false;
               } else if (room == 0) {
                 shard.loop().schedule(ROOM_WAIT_NANOS, () -> purgeSlice(mark, attempt));
-              } else if (purgeRecords(mark, room) || purgeTombstones(mark, room)) {
+              } else if (purgeRecords(mark, room)
+                  || (proof.takesTombstones(mark) && purgeTombstones(mark, room))) {
                 purgeSlice(mark, attempt);
               } else {
                 purging = false;

@@ -64,7 +64,7 @@ final class StateFormatsTest {
     PartitionState state = PartitionState.decode(released("escrowed"));
     long large = 1L << 55;
     Position far = new Position(-1, large);
-    state.inherit(new Eras(1 << 29, 0, 0, large, large, large));
+    state.inherit(new Eras(1 << 29, 1 << 29, 0, 1 << 29, large, large, large));
     AcceptedLoss loss = AcceptedLoss.of(large, Collections.nCopies(99, far));
     state.inherit(new Watermarks(large, large, loss));
     for (int i = 10; i < 99; i++) {

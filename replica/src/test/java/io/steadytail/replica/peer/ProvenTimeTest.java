@@ -18,29 +18,40 @@ class ProvenTimeTest {
     own = new WatchedClock(Long.MAX_VALUE);
     peer = new WatchedClock(Long.MAX_VALUE);
     time = new ProvenTime(own, peer);
+    peer.record(START - 1, -MILLI, -MILLI);
   }
 
   /** Each bit says whose turn it is to be fast at one of the three readings. */
   @Test
-  void noTimeIsProvenEarlyUnlessTheOwnClockIsRightOnlyBetweenItsReadings() {
+  void noTimeIsProvenEarly() {
     for (long errorMillis : new long[] {1, 8, 500, 86_400_000}) {
       for (int ownIsFast = 0; ownIsFast < 8; ownIsFast++) {
         forgetEverything();
         ask(START + ((ownIsFast & 1) != 0 ? errorMillis : 0), 0);
+        own.noteSettings(ownIsFast == 0b101 ? 2 : 0); // The readings suffice for the rest.
         hear(
             0,
             START + ((ownIsFast & 2) != 0 ? 0 : errorMillis),
             START + ((ownIsFast & 4) != 0 ? errorMillis : 0),
             MILLI / 2);
-        assertThat(time.millis() > START).isEqualTo(ownIsFast == 0b101);
+        assertThat(time.millis()).isLessThanOrEqualTo(START);
       }
     }
   }
 
   @Test
   void aJumpThatWasSeenDuringThePingProvesNothing() {
+    peer.record(START + 5000, 0, 0);
     ask(START + 5000, 0);
     own.record(START + 1, MILLI, MILLI);
+    hear(0, START + 5001, START + 5002, 2 * MILLI);
+
+    assertThat(time.millis()).isLessThan(START);
+  }
+
+  @Test
+  void norDoesAJumpOfTheOtherClock() {
+    ask(START + 5000, 0);
     hear(0, START + 5001, START + 5002, 2 * MILLI);
 
     assertThat(time.millis()).isLessThan(START);

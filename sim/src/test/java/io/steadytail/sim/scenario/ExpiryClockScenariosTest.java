@@ -55,6 +55,36 @@ class ExpiryClockScenariosTest extends Scene {
     assertEveryPairReads(KEY, value);
   }
 
+  /** Whenever A or B reads its clock for one of A's pings, that is a day ahead. */
+  @Scenario
+  void clocksThatAreFastInTurnWithinEachPingExpireNothing() {
+    String value = putFor(new Expiry.After(DAY_MILLIS / 2));
+    a.setClockErrorMillis(DAY_MILLIS);
+    pass(100);
+    Gate pings = stop(PeerMessage.Ping.class).from(a).to(b);
+    for (int turn = 0; turn < 10; turn++) {
+      pings.awaitCatch();
+      a.pause();
+      passTheError(a, b);
+      Gate pongs = stop(PeerMessage.Pong.class).from(b).to(a);
+      pings.deliver();
+      pongs.awaitCatch();
+      pings = stop(PeerMessage.Ping.class).from(a).to(b);
+      passTheError(b, a);
+      a.resume();
+      pongs.deliver();
+    }
+    pass(20);
+    pings.lift();
+
+    assertEveryPairReads(KEY, value);
+  }
+
+  private static void passTheError(SimNode from, SimNode to) {
+    from.setClockErrorMillis(0);
+    to.setClockErrorMillis(DAY_MILLIS);
+  }
+
   @Scenario
   void aDeadNodesSlowClockDoesNotShortenALife() {
     a.setClockErrorMillis(-DAY_MILLIS);

@@ -16,7 +16,6 @@ import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimConsumer;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -190,7 +189,7 @@ class FeedScenariosTest extends Scene {
   }
 
   @Scenario
-  void aNamedConsumerHoldsBackNoRecordsOfConditionalWrites() throws Exception {
+  void aNamedConsumerHoldsBackNoRecordsOfConditionalWrites() {
     BooleanSupplier hasRecord = () -> a.storeOf(0).get(Records.of(0), KEY.getBytes(UTF_8)) != null;
     follow(QUICK.named("search", Duration.ofSeconds(8))).crash();
     saved(
@@ -199,9 +198,30 @@ class FeedScenariosTest extends Scene {
     await(hasRecord);
     pass(6000);
 
-    KnownBug.expectFailure(
-        "spent record", () -> assertThat(hasRecord.getAsBoolean()).as("spent record").isFalse());
-    await(() -> !hasRecord.getAsBoolean());
+    assertThat(hasRecord.getAsBoolean()).as("spent record").isFalse();
+  }
+
+  @Scenario
+  void recordsThatGoTakeNoDeleteFromANamedConsumer() {
+    put(KEY);
+    SimConsumer consumer = follow(QUICK.named("search", Duration.ofHours(1)));
+    consumer.crash();
+    saved(client.change(KEY, List.of(new Command.Delete(null, false)), PATIENT, NOTHING));
+    pass(100);
+    for (SimNode node : List.of(a, b, c)) {
+      await(() -> node.storeOf(0).get(Records.of(0), KEY.getBytes(UTF_8)) == null);
+    }
+    List.of(a, b, c).forEach(SimNode::crash);
+    List.of(a, b, c).forEach(SimNode::start);
+    awaitWhole(a, b, c);
+    pass(3000);
+
+    assertThat(List.of(a, b, c)).allMatch(node -> entryOn(node, KEY) != null);
+    consumer.start();
+    consumer.catchUp();
+    assertThat(consumer.events()).noneMatch(FeedEvent.Relist.class::isInstance);
+    assertThat(consumer.valueOf(KEY)).isNull();
+    consumer.forget();
   }
 
   @Scenario
