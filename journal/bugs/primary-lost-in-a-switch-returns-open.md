@@ -15,4 +15,4 @@ The switch may be cut off from the standby, so the mirror also stays for a close
 
 **Cost.** A switch whose standby is silent stops writes for 1 s longer. A mirror that stalls just before its second gate can close the source after one later `open` or `rejoin`, which must then be repeated.
 
-**What remains.** A switch that can't see the promotion gives the source its old role back. It is then [an old primary like any other](old-primary-returns-unfenced.md), so the runbook says to stop a switch before promoting.
+A switch that couldn't see the promotion [still opened the source](switch-misses-a-promotion.md), so the second dropped option was taken after all.

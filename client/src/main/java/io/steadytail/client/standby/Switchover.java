@@ -14,12 +14,15 @@ import java.util.function.Predicate;
  * A planned switch: a primary and its standby swap roles, and no acknowledged write is lost. A
  * mirror must be running.
  *
- * <p>Invariant: the two never take writes at once. The old primary may be opened again only until
- * it has been made a standby, and the new one is opened only after that. Until then the mirror
- * keeps its term.
+ * <p>Invariant: the two never take writes at once. The old primary may be opened again only if the
+ * other has just shown that it is still a standby, and only until it has been made a standby, and
+ * the new one is opened only after that. Until then the mirror keeps its term.
  */
 public final class Switchover {
-  private static final int INTERVALS_FOR_LAST_LOOK = 10;
+  private static final int INTERVALS_FOR_LAST_LOOK = 100;
+  private static final String PROMOTED = "the standby was promoted during the switch";
+  private static final String SILENT =
+      "the standby gives no answer, and may have been promoted: if it was not, run 'steadytail standby open' at the source";
 
   private final Site old;
   private final Site next;
@@ -82,30 +85,29 @@ public final class Switchover {
         .thenCompose(now -> swap(closed.following(next.id(), now.lastLoss()), now));
   }
 
-  /** A silent standby is taken for lost, which must not stop the primary. */
   private CompletableFuture<Survey> giveUp(WriteGate before, Throwable why) {
-    return Roles.undoClosing(
-            old,
-            before,
-            () ->
-                next.gates
-                    .probe(INTERVALS_FOR_LAST_LOOK)
-                    .thenCompose(
-                        found ->
-                            found.filter(gate -> gate.role() == Role.PRIMARY).isPresent()
-                                ? leaveClosed(before.closed())
-                                : completedFuture(before.role() == Role.PRIMARY)))
+    return Roles.undoClosing(old, before, () -> mayReopen(before))
         .thenCompose(undone -> CompletableFuture.failedFuture(why));
   }
 
-  private <T> CompletableFuture<T> leaveClosed(WriteGate closed) {
+  /** A silent standby may have been promoted, and so may a silent partition of one. */
+  private CompletableFuture<Boolean> mayReopen(WriteGate before) {
+    return within(next.gates.look(), next.interval.multipliedBy(INTERVALS_FOR_LAST_LOOK))
+        .thenApply(found -> found.gate().role() == Role.PRIMARY ? PROMOTED : "")
+        .exceptionally(late -> SILENT)
+        .thenCompose(
+            objection ->
+                objection.isEmpty()
+                    ? completedFuture(before.role() == Role.PRIMARY)
+                    : leaveClosed(before.closed(), objection));
+  }
+
+  private <T> CompletableFuture<T> leaveClosed(WriteGate closed, String why) {
     return old.gates
         .raise(closed)
         .thenApply(
             now -> {
-              throw new RefusedException(
-                  "the standby was promoted during the switch, so "
-                      + Roles.describe(old, now.gate()));
+              throw new RefusedException(Roles.describe(old, now.gate()) + ", since " + why);
             });
   }
 
@@ -150,7 +152,11 @@ public final class Switchover {
   }
 
   private <T> CompletableFuture<T> within(CompletableFuture<T> work) {
-    old.loop.schedule(timeout.toNanos(), () -> work.completeExceptionally(tooSlow()));
+    return within(work, timeout);
+  }
+
+  private <T> CompletableFuture<T> within(CompletableFuture<T> work, Duration limit) {
+    old.loop.schedule(limit.toNanos(), () -> work.completeExceptionally(tooSlow()));
     return work;
   }
 

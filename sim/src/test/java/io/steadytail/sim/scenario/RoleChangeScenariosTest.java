@@ -20,8 +20,10 @@ import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Commands that change roles, while they stall, overlap or meet a restart. */
@@ -98,15 +100,31 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void aSwitchThatLosesTheStandbyOpensTheSourceAgain() {
+  void aSwitchThatLosesTheStandbyLeavesItsSourceForTheOperatorToOpen() {
     markAndMirror();
     Job swap = swap(east, west);
     Gate closing = stopRaising(Role.CLOSED).awaitCatch();
     west.members().forEach(SimNode::crash);
     closing.deliver();
 
-    assertThat(swap.refusal()).contains("did not catch up");
+    assertThat(swap.refusal()).contains("may have been promoted", "standby open");
+    assertRefusesWrites(inEast);
+    regions.start(east, Roles::open).await();
     done(inEast.put(KEY, 1));
+  }
+
+  @Scenario
+  void aSwitchThatCannotSeeAPromotionOpensNoSecondPrimary() {
+    Job mirror = markAndMirror();
+    Job swap = swap(east, west);
+    closeAndLoseTheStandby(swap);
+    mirror.kill();
+    promote().await();
+    done(inWest.put(KEY, 1));
+
+    swap.refusal();
+
+    assertRefusesWrites(inEast);
   }
 
   @Scenario
@@ -259,6 +277,37 @@ class RoleChangeScenariosTest extends StandbyScene {
         "PRIMARY", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED));
   }
 
+  @Scenario
+  void aForcedCopyThatIsPausedWhileItCatchesUpDoesNotUndoAnOpening() {
+    openBesideALateCopy(SimNode::pause, SimNode::resume);
+  }
+
+  @Scenario
+  void norDoesOneThatHearsOfTheOpeningWhileItsDiskHangs() {
+    openBesideALateCopy(
+        late -> late.disks().getLast().hang(true), late -> late.disks().getLast().hang(false));
+  }
+
+  private void openBesideALateCopy(Consumer<SimNode> stall, Consumer<SimNode> goOn) {
+    markAndMirror().kill();
+    pass(1000);
+    List<SimNode> nodes = startByForce(copyTheSource());
+    regions.world.await(() -> nodes.stream().filter(SimNode::isWhole).count() >= 2);
+    SimNode late = nodes.stream().min(Comparator.comparing(SimNode::isWhole)).orElseThrow();
+    stall.accept(late);
+    assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED);
+    regions.start(east, Roles::open).await();
+    pass(20);
+    assertThat(late.isWhole()).isFalse();
+
+    goOn.accept(late);
+    regions.world.await(late::isWhole);
+    pass(3000);
+
+    assertThat(survey(east).gate().role()).isEqualTo(Role.PRIMARY);
+    done(inEast.put(KEY, 1));
+  }
+
   private Runnable copyTheSource() {
     return copy(east.members().stream().flatMap(node -> node.disks().stream()));
   }
@@ -270,12 +319,17 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   private void adoptByForce(Runnable putBack) {
+    List<SimNode> nodes = startByForce(putBack);
+    regions.world.await(() -> nodes.stream().allMatch(SimNode::isWhole));
+  }
+
+  private List<SimNode> startByForce(Runnable putBack) {
     List<SimNode> nodes = east.members();
     nodes.forEach(SimNode::crash);
     putBack.run();
     nodes.forEach(SimNode::vouchForFiles);
     nodes.forEach(SimNode::start);
-    regions.world.await(() -> nodes.stream().allMatch(SimNode::isWhole));
+    return nodes;
   }
 
   @Scenario
@@ -327,7 +381,7 @@ class RoleChangeScenariosTest extends StandbyScene {
   void aMirrorClosesASourceThatWasLostDuringASwitch() {
     Job mirror = markAndMirror();
     Job swap = swap(east, west);
-    closeAndLoseTheStandby(swap);
+    closeAndHideTheCheckpoint(swap);
 
     assertOutranks(mirror, swap, stop(east, Message.class).from(mirror));
   }
@@ -337,7 +391,7 @@ class RoleChangeScenariosTest extends StandbyScene {
     Job mirror = markAndMirror();
     Gate toSource = stop(east, FeedMessage.RaiseGates.class).from(mirror);
     Job swap = swap(east, west);
-    closeAndLoseTheStandby(swap);
+    closeAndHideTheCheckpoint(swap);
 
     assertOutranks(mirror, swap, toSource);
   }
@@ -376,8 +430,17 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   private Gate closeAndLoseTheStandby(Job swap) {
+    return closeAndStop(swap, Message.class);
+  }
+
+  /** The switch will give up, and still see the standby's role. */
+  private void closeAndHideTheCheckpoint(Job swap) {
+    closeAndStop(swap, Request.class);
+  }
+
+  private Gate closeAndStop(Job swap, Class<? extends Message> kind) {
     Gate closing = stopRaising(Role.CLOSED).awaitCatch();
-    Gate toStandby = stop(west, Message.class).from(swap);
+    Gate toStandby = stop(west, kind).from(swap);
     closing.deliver();
     pass(100);
     return toStandby;
