@@ -35,6 +35,9 @@ public final class ImportCommand implements Subcommand {
   @Option(names = "--allow-evictions", description = "Succeed although the source evicts keys.")
   private boolean allowEvictions;
 
+  @Option(names = "--allow-writes", description = "Succeed although the source is being written.")
+  private boolean allowWrites;
+
   private HostAndPort reading = new HostAndPort("", 0);
 
   @Override
@@ -102,6 +105,11 @@ public final class ImportCommand implements Subcommand {
                   + " For an exact one, raise its maxmemory, run CONFIG RESETSTAT on it and repeat"
                   + " with --overwrite. For a cache, give --allow-evictions")
               .formatted(servers.evicted()));
+    } else if (servers.wereWritten() && !allowWrites) {
+      throw new CommandFailure(
+          "the source's counters suggest that it was written during the import, so the copy may lack"
+              + " changes. For an exact one, stop its writers, and import into an empty cluster."
+              + " To accept this, give --allow-writes");
     }
   }
 

@@ -34,6 +34,8 @@ final class RedisServers {
   private final Map<HostAndPort, String> processes = new HashMap<>();
   private final Map<HostAndPort, Long> evictedBefore = new HashMap<>();
   private final Map<HostAndPort, Long> evictedSince = new HashMap<>();
+  private final Map<HostAndPort, WriteCounters> counters = new HashMap<>();
+  private boolean written;
 
   RedisServers(Jedis redis, HostAndPort source) {
     this.source = source;
@@ -82,6 +84,12 @@ final class RedisServers {
     long before =
         evictedBefore.computeIfAbsent(address, _ -> evicts(redis.info("memory")) ? 0 : evicted);
     evictedSince.put(address, evicted - before);
+    written |= counters.computeIfAbsent(address, _ -> new WriteCounters(redis)).showAWrite(redis);
+  }
+
+  /** Whether any server has been written between its first check and its last. */
+  boolean wereWritten() {
+    return written;
   }
 
   /**
@@ -153,7 +161,7 @@ final class RedisServers {
     return found.isEmpty() ? 0 : Long.parseLong(found);
   }
 
-  private static String field(String info, String name) {
+  static String field(String info, String name) {
     return info.lines()
         .filter(line -> line.startsWith(name + ":"))
         .map(line -> line.substring(name.length() + 1))

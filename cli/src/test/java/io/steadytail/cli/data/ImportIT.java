@@ -159,6 +159,44 @@ class ImportIT {
   }
 
   @Test
+  void aSourceThatIsWrittenMeanwhileFailsTheImport() throws Exception {
+    try (Jedis redis = redis(port, "")) {
+      redis.set("busy", "0");
+
+      assertThat(importWhile(() -> redis.incr("busy"), "--match=*")).isOne();
+      assertThat(cluster.dir.resolve("commands.log")).content().contains("was written during");
+      assertThat(importWhile(() -> redis.incr("busy"), "--allow-writes")).isZero();
+      assertThat(importWhile(() -> redis.get("busy"), "--match=*")).isZero();
+    } finally {
+      client.delete(bytes("busy"));
+    }
+  }
+
+  private int importWhile(Runnable work, String option) throws Exception {
+    Process copy = cluster.spawn("import", source(port), "--overwrite", option);
+    while (copy.isAlive()) {
+      work.run();
+    }
+    return copy.exitValue();
+  }
+
+  @Test
+  void aSaveAtTheSourceNeitherHidesAWriteNorCountsAsOne() throws Exception {
+    try (Jedis redis = redis(port, "")) {
+      redis.set("early", "1");
+      var first = new WriteCounters(redis);
+      redis.save();
+      assertThat(first.showAWrite(redis)).isFalse();
+
+      var second = new WriteCounters(redis);
+      redis.eval("return redis.call('del', 'early')");
+      assertThat(second.showAWrite(redis)).isTrue();
+      redis.save();
+      assertThat(second.showAWrite(redis)).isTrue();
+    }
+  }
+
+  @Test
   void aSourceThatStallsShortensNoLife() throws Exception {
     var stalling =
         new Connection(TestCluster.HOST, port) {
