@@ -42,6 +42,9 @@ public final class MirrorCommand implements Subcommand {
       throw new CommandFailure("--report-every must be more than zero");
     }
     try (var sites = new Sites()) {
+      if (!verify) {
+        sites.outwaitSilence();
+      }
       Site standby = sites.connect(cluster);
       Site source = sites.connect(from);
       if (verify) {

@@ -36,6 +36,13 @@ final class Sites implements AutoCloseable {
   private final NettyLoop loop = new NettyLoop("standby", Steadytail::halt);
   private final Map<String, Site> byName = new LinkedHashMap<>();
 
+  private boolean outwaitsSilence;
+
+  /** Makes it wait for seeds that are down. One that objects to the settings still ends it. */
+  void outwaitSilence() {
+    outwaitsSilence = true;
+  }
+
   Site connect(SourceOptions source) {
     return connect("--from", source.seeds(), ClusterId.unknown(), source.access());
   }
@@ -64,8 +71,11 @@ final class Sites implements AutoCloseable {
             CONNECT_TIMEOUT,
             () -> {
               String why = Optional.ofNullable(maps.doubt()).orElse(network.lastRefusal());
-              throw new CommandFailure(
-                  "no cluster answered at " + option + (why == null ? "" : ": " + why));
+              String problem = "no cluster answered at " + option + (why == null ? "" : ": " + why);
+              if (!outwaitsSilence || why != null) {
+                throw new CommandFailure(problem);
+              }
+              System.err.println(problem + "; still trying, so check the seeds if this lasts");
             });
     byName.put(option, site);
     return site;

@@ -34,6 +34,26 @@ class StandbyIT {
     }
   }
 
+  @Test
+  void aMirrorWaitsForAClusterThatIsDownWhenItStarts() throws Exception {
+    try (var east = started("east", 4);
+        var west = started("west", 4)) {
+      east.redis(1, "SET", "text", "1");
+      west.run("standby", "mark", "--from", east.seed()).succeeded();
+      east.run("down").succeeded();
+
+      Process mirror = mirror(east, west);
+      Shell.eventually(
+          () -> assertThat(west.dir.resolve("commands.log")).content().contains("no cluster"));
+      east.up();
+
+      assertThat(mirror.isAlive()).as("the mirror runs").isTrue();
+      awaitReply(west, "1", "GET", "text");
+    } finally {
+      mirrors.forEach(Process::destroyForcibly);
+    }
+  }
+
   private void follow(TestCluster east, TestCluster west) throws Exception {
     byte[] large = new byte[4 << 20];
     try (var client =
