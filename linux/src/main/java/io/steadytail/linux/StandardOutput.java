@@ -3,6 +3,7 @@ package io.steadytail.linux;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import java.io.FileDescriptor;
 import java.io.IOException;
@@ -20,7 +21,11 @@ public final class StandardOutput {
   private static final int KIND_BITS = 0xF000;
   private static final int PIPE = 0x1000;
   private static final int FILE = 0x8000;
+  private static final int SOCKET = 0xC000;
   private static final long FIONREAD = 0x541B;
+  private static final long SIOCOUTQ = 0x5411;
+  private static final int POLLERR = 0x8;
+  private static final int REVENTS_OFFSET = 6;
   private static final int POLLFD_BYTES = 8;
   private static final int WAIT_MILLIS = 5;
 
@@ -34,37 +39,52 @@ public final class StandardOutput {
 
   private StandardOutput() {}
 
-  /** Syncs a file, or waits until a pipe is empty. It fails if the pipe's reader has gone. */
+  /** Syncs a file, or waits until a pipe or a socket is empty. It fails if the reader has gone. */
   public static void awaitDelivery() throws IOException {
     int kind =
         (int) Files.getAttribute(Path.of("/proc/self/fd/" + NUMBER), "unix:mode") & KIND_BITS;
     if (kind == FILE) {
       FileDescriptor.out.sync();
     } else if (kind == PIPE) {
-      awaitEmptyPipe();
-    }
-  }
-
-  private static void awaitEmptyPipe() throws IOException {
-    try (var arena = Arena.ofConfined()) {
-      MemorySegment count = arena.allocate(JAVA_INT);
-      // It asks for no event, so only an error is reported.
-      MemorySegment request = arena.allocate(POLLFD_BYTES, Integer.BYTES);
-      request.set(JAVA_INT, 0, NUMBER);
-      while (hasUnread(count)) {
-        boolean broken =
-            Descriptor.call(() -> (int) POLL.invokeExact(request, 1L, WAIT_MILLIS)) > 0;
-        if (broken && hasUnread(count)) {
-          throw new IOException("can't write the output: its reader has left lines unread");
-        }
+      awaitEmpty(FIONREAD);
+    } else if (kind == SOCKET) {
+      awaitEmpty(SIOCOUTQ);
+      // A local socket is also emptied when its reader closes it, which first leaves an error here.
+      if ((awaitTrouble(0) & POLLERR) != 0) {
+        throw leftUnread();
       }
     }
   }
 
-  private static boolean hasUnread(MemorySegment count) throws IOException {
-    if (Descriptor.call(() -> (int) IOCTL.invokeExact(NUMBER, FIONREAD, count)) != 0) {
-      throw new IOException("can't tell how much of the output has been read");
+  private static void awaitEmpty(long question) throws IOException {
+    while (hasUnread(question)) {
+      if (awaitTrouble(WAIT_MILLIS) != 0 && hasUnread(question)) {
+        throw leftUnread();
+      }
     }
-    return count.get(JAVA_INT, 0) > 0;
+  }
+
+  /** It asks for no event, so only an error or a hang-up is returned. */
+  private static int awaitTrouble(int millis) throws IOException {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment request = arena.allocate(POLLFD_BYTES, Integer.BYTES);
+      request.set(JAVA_INT, 0, NUMBER);
+      boolean any = Descriptor.call(() -> (int) POLL.invokeExact(request, 1L, millis)) > 0;
+      return any ? request.get(JAVA_SHORT, REVENTS_OFFSET) : 0;
+    }
+  }
+
+  private static boolean hasUnread(long question) throws IOException {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment count = arena.allocate(JAVA_INT);
+      if (Descriptor.call(() -> (int) IOCTL.invokeExact(NUMBER, question, count)) != 0) {
+        throw new IOException("can't tell how much of the output has been read");
+      }
+      return count.get(JAVA_INT, 0) > 0;
+    }
+  }
+
+  private static IOException leftUnread() {
+    return new IOException("can't write the output: its reader has left lines unread");
   }
 }

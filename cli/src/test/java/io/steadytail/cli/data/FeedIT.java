@@ -145,6 +145,26 @@ class FeedIT {
         .contains("{'event':'put','key':'p:1','type':'string','value':'1'}");
   }
 
+  /** Node.js and systemd give a child a socket in place of a pipe. */
+  @Test
+  void norOneThatWasLeftInASocket() {
+    client.put(bytes("u:1"), bytes("1"));
+    String follow = "changes --once --prefix=u: --cursor " + dir.resolve("socket.cursor");
+    String parent =
+        """
+        socketpair(my $near, my $far, AF_UNIX, SOCK_STREAM, 0) or die;
+        unless (fork) { open STDOUT, '>&', $far; exec $ARGV[0] }
+        close $far;
+        until ($seen =~ /u:1$/) { sysread $near, $seen, 1, length $seen or die }
+        sleep 2; close $near; wait;
+        """;
+    String command = "%s %s --dir %s".formatted(Shell.STEADYTAIL, follow, cluster.dir);
+    Shell.run("perl", "-MSocket", "-e", parent, command).succeeded();
+
+    assertThat(changesIn(cluster.run((Object[]) follow.split(" ", -1))))
+        .contains("{'event':'put','key':'u:1','type':'string','value':'1'}");
+  }
+
   @Test
   void sharesHaveEachKeyOnceBetweenThem() {
     for (int i = 0; i < 30; i++) {
