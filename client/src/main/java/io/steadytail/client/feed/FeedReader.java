@@ -227,9 +227,6 @@ public final class FeedReader {
      */
     private int width = Integer.MAX_VALUE;
 
-    /** The same for walks, whose pages no reply's room bounds. */
-    private int mostWalks = WALKS_PER_ROUND;
-
     Group(@Nullable Kind kind) {
       this.kind = kind;
       stride = new Stride(kind != null && (kind.keepingUp || kind.keysFirst));
@@ -259,7 +256,7 @@ public final class FeedReader {
           stalled.add(track, intervalNanos);
           continue;
         } else if (walks
-            ? passes.size() >= mostWalks
+            ? passes.size() >= WALKS_PER_ROUND
             : track.awaitsListing() && listings >= width) {
           tracks.add(track);
           continue;
@@ -324,9 +321,6 @@ public final class FeedReader {
             noteSkip(pass);
             boolean wasBeingListed = track.isBeingListed();
             track.end(pass, step);
-            if (pass.manner == Pass.Manner.BY_KEY && track.awaitsListing()) {
-              mostWalks = Math.ceilDiv(mostWalks, 2);
-            }
             if (wasBeingListed && track.awaitsListing()) {
               width = Math.clamp(track.listedAmong / 4, 1, width);
             }

@@ -89,6 +89,7 @@ final class Pass {
 
   private Map<ByteBuffer, Version> owed = Map.of();
   private int mostUnread;
+  private boolean outlastsPurges;
   private Stage stage;
   private @Nullable Walk walk;
   private @Nullable KeyPage keys;
@@ -119,6 +120,14 @@ final class Pass {
   void tolerate(int most, Map<ByteBuffer, Version> earlier) {
     mostUnread = before.hasBegun() ? most : 0;
     owed = earlier;
+  }
+
+  /**
+   * For a consumer that is owed no delete from after its listing began. A purge then leaves its
+   * cursor overtaken, so that it lists again when it next resumes (R15).
+   */
+  void outlastPurges() {
+    outlastsPurges = true;
   }
 
   Map<ByteBuffer, Version> unread() {
@@ -292,6 +301,14 @@ final class Pass {
   /** Call it once every read is heard. It adds its events, and returns the progress after them. */
   Progress finish(List<FeedEvent> events) {
     Answer vote = requireNonNull(sourcesVote);
+    Progress after = advance(vote, events);
+    return isOvertaken(vote) && setback(vote) == null
+        ? new Progress(
+            before.era(), before.asOfMillis(), after.loss(), after.listing(), after.places())
+        : after;
+  }
+
+  private Progress advance(Answer vote, List<FeedEvent> events) {
     Cause setback = setback(vote);
     Progress after = before;
     if (setback != null || !before.hasBegun()) {
@@ -335,7 +352,7 @@ final class Pass {
   private boolean combine(Answer one, Answer other) {
     return one.stamp().combinesWith(other.stamp())
         && one.loss() == other.loss()
-        && setback(one) == setback(other);
+        && isOvertaken(one) == isOvertaken(other);
   }
 
   private @Nullable Cause setback(Answer vote) {
@@ -344,7 +361,13 @@ final class Pass {
     } else if (vote.loss() != before.loss()) {
       return Cause.LOSS;
     }
-    return FeedMessage.overtakes(vote.purged(), before.era()) ? Cause.PURGED : null;
+    return isOvertaken(vote) && !outlastsPurges ? Cause.PURGED : null;
+  }
+
+  private boolean isOvertaken(Answer vote) {
+    return before.hasBegun()
+        && vote.loss() == before.loss()
+        && FeedMessage.overtakes(vote.purged(), before.era());
   }
 
   /** A source with a new log would repeat every key, where the partner can just go on. */

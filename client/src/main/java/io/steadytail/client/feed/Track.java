@@ -36,6 +36,9 @@ final class Track {
   /** Whether it is to end, even if that takes a walk through all its keys. */
   private final boolean mustEnd;
 
+  /** Whether this reader began the listing, which so has no key that was deleted before it. */
+  private boolean beganListing;
+
   /** By node, for the logs that it has been behind in. */
   private final Map<Integer, Chase> chases = new TreeMap<>();
 
@@ -98,6 +101,9 @@ final class Track {
             progress,
             walks ? Manner.BY_KEY : manner,
             skipsExisting);
+    if (mustEnd && beganListing) {
+      pass.outlastPurges();
+    }
     if (!walks) {
       pass.tolerate(misses >= MISSES_BEFORE_GOING_AHEAD ? MOST_UNREAD : 0, unread);
     } else if (walk != null) {
@@ -150,11 +156,13 @@ final class Track {
     }
     int earlier = step.events.size();
     progress = pass.finish(step.events);
+    List<FeedEvent> events = step.events.subList(earlier, step.events.size());
+    beganListing |= !events.isEmpty() && events.getFirst() instanceof FeedEvent.Relist;
     if (lapped || pass.catchesUp()) {
       lapped = false;
       laps.forget();
     } else {
-      lapped = laps.areClosedBy(step.events.subList(earlier, step.events.size()));
+      lapped = laps.areClosedBy(events);
     }
     if (pass.catchesUp()) {
       step.caughtUp.add(partition);

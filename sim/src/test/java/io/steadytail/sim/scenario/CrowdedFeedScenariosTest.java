@@ -44,10 +44,9 @@ class CrowdedFeedScenariosTest extends Scene {
     }
     await(client::isIdle);
     SimConsumer consumer =
-        cluster.newConsumer(
-            FeedScenariosTest.QUICK.withInterval(Duration.ofMillis(30)).untilCaughtUp());
+        cluster.newConsumer(FeedScenariosTest.QUICK.withInterval(Duration.ofMillis(30)));
     // Its link carries one key in 4 ms.
-    for (int turn = 0, taken = 0; !consumer.hasEnded(); turn++) {
+    for (int turn = 0, taken = 0; !hasListedAll(consumer); turn++) {
       assertThat(turn).as("the listing never ends").isLessThan(4000);
       taken = Math.min(taken + 1, consumer.events().size());
       consumer.stallAt(taken + 1);
@@ -58,6 +57,15 @@ class CrowdedFeedScenariosTest extends Scene {
     }
 
     assertThat(consumer.events()).anyMatch(CrowdedFeedScenariosTest::isOvertaking);
+  }
+
+  private boolean hasListedAll(SimConsumer consumer) {
+    return consumer.events().stream()
+            .filter(FeedEvent.Listed.class::isInstance)
+            .map(FeedEvent::partition)
+            .distinct()
+            .count()
+        == cluster.map().placements().size();
   }
 
   private static boolean isOvertaking(FeedEvent event) {

@@ -9,6 +9,7 @@ import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.sim.cluster.SimConsumer;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -36,6 +37,55 @@ class OutrunFeedScenariosTest extends Scene {
     outrunUntil(consumer::hasEnded, () -> putMany(rounds + "/", HOT_KEYS, 100));
 
     assertThat(IntStream.range(0, HOT_KEYS)).allMatch(i -> consumer.valueOf("ride" + i) != null);
+  }
+
+  /** No node knows whether a key that was written after the start is new or was rewritten. */
+  @Scenario
+  void itsWorkIsBoundedByTheKeysThatThereWereAtItsStart() throws Exception {
+    putMany("ride", HOT_KEYS, 100);
+    start(ONCE);
+
+    outrunUntil(consumer::hasEnded, () -> putMany(rounds + "/", HOT_KEYS, 100));
+
+    KnownBug.expectFailure(
+        "events given",
+        () -> assertThat(consumer.events().size()).as("events given").isLessThan(10 * HOT_KEYS));
+  }
+
+  @Scenario
+  void itEndsWithoutANameThoughEachPageOutlastsAPurge() {
+    putMany("ride", HOT_KEYS, 100);
+    start(FeedScenariosTest.QUICK.untilCaughtUp());
+
+    outrunUntil(consumer::hasEnded, () -> purge("gone" + rounds));
+
+    assertThat(IntStream.range(0, HOT_KEYS)).allMatch(i -> consumer.valueOf("ride" + i) != null);
+    assertThat(consumer.events()).filteredOn(FeedEvent.Relist.class::isInstance).hasSize(1);
+  }
+
+  @Scenario
+  void theNextRunHearsOfADeleteThatWasPurgedBehindAListing() {
+    put(KEY);
+    putMany("ride", 4 * HOT_KEYS, 100);
+    start(FeedScenariosTest.QUICK.untilCaughtUp());
+    outrunUntil(() -> consumer.valueOf(KEY) != null, NOTHING);
+    purge(KEY);
+    outrunUntil(consumer::hasEnded, NOTHING);
+    saveAndCrash();
+
+    consumer.start();
+    outrunUntil(consumer::hasEnded, NOTHING);
+
+    assertThat(consumer.valueOf(KEY)).isNull();
+  }
+
+  private void purge(String key) {
+    put(key);
+    delete(key);
+    await(
+        () ->
+            cluster.members().stream()
+                .allMatch(node -> node.storeOf(0).get(0, key.getBytes(UTF_8)) == null));
   }
 
   @Scenario
