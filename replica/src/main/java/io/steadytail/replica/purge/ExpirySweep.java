@@ -1,5 +1,6 @@
 package io.steadytail.replica.purge;
 
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
@@ -57,6 +58,9 @@ public final class ExpirySweep {
   }
 
   private List<Entry> expired() {
+    if (partition.gate().role() == WriteGate.Role.STANDBY) {
+      return List.of(); // The source may have extended a life. The mirror brings each end (R16).
+    }
     return shard
         .store()
         .expired(partition.id, partition.time.agreedMillis(), KEYS_PER_SLICE)
