@@ -8,5 +8,8 @@
 
 **Dropped,** on paper: nodes that open by themselves. A replica that missed the demotion would open, and spread that.
 
-**Still open.** Run the switch again, or `standby open`. `RoleChangeScenariosTest.theSourceOfASwitchThatWasKilledTakesWritesAgain` is expected to fail.
+**No safe cure.** Whoever opens the source without the operator must do so when the switch was merely killed. The same messages reach it if the operator saw the source closed, and promoted the standby just after its last look.
+Likewise for two standbys: the operator may promote the old one just after the last look at it. Only a `promote` that needs both clusters could be ordered with the opening, and it exists for when one is lost.
+
+**So it stays.** Run the switch again, or `standby open`. `RoleChangeScenariosTest.theSourceOfASwitchThatWasKilledTakesWritesAgain` is expected to fail.
 A switch that is killed between the demotion and the opening leaves two standbys, until it is run again. `aSwitchThatIsKilledAfterTheDemotionLeavesAPrimary` is expected to fail.

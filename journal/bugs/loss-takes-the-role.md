@@ -40,4 +40,5 @@ A replica that records a forced loss closes its partition by the same rule (`Wri
 **Cost.** A first change of role takes one more save, and waits while the `control` folders have no room for the file. A primary with a standby needs `standby open` after a forced adoption, even if its copies were current.
 
 **What remains.** Disks that never saw a role or a mirror are those of an ordinary primary, which must open. `aFirstRoleOutlastsEveryDiskThatKnewOfIt` and `forcedCopiesFromBeforeTheFirstMirrorOpenNoSecondPrimary` are expected to fail.
+No node can tell the two apart. To close both would only ask for a second word, `standby open`, from the operator who has just given `--force` or `accept-loss`, and every cluster without a standby would have to give it too.
 A forced copy also opens if its cluster never changed its role, and it was made after a mirror's hold had run out.

@@ -300,12 +300,16 @@ final class Pass {
 
   /** Call it once every read is heard. It adds its events, and returns the progress after them. */
   Progress finish(List<FeedEvent> events) {
-    Answer vote = requireNonNull(sourcesVote);
-    Progress after = advance(vote, events);
-    return isOvertaken(vote) && setback(vote) == null
+    Progress after = advance(requireNonNull(sourcesVote), events);
+    return outlastedAPurge()
         ? new Progress(
             before.era(), before.asOfMillis(), after.loss(), after.listing(), after.places())
         : after;
+  }
+
+  /** Whether the consumer may lack deletes from after its listing began. */
+  boolean outlastedAPurge() {
+    return outlastsPurges && isOvertaken(requireNonNull(sourcesVote));
   }
 
   private Progress advance(Answer vote, List<FeedEvent> events) {

@@ -164,7 +164,7 @@ final class Track {
     } else {
       lapped = laps.areClosedBy(events);
     }
-    if (pass.catchesUp()) {
+    if (pass.catchesUp() && !pass.outlastedAPurge()) {
       step.caughtUp.add(partition);
     }
     unread = pass.unread();

@@ -1,9 +1,9 @@
 package io.steadytail.replica.purge;
 
-import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.steadytail.replica.serve;
 
-import io.steadytail.protocol.quorum.Request;
-import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.core.Item;
 import io.steadytail.engine.Entry;
+import io.steadytail.protocol.feed.WriteGate;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.partition.Partition;
 

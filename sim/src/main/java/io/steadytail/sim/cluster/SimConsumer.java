@@ -57,6 +57,7 @@ public final class SimConsumer implements FeedReader.Sink {
   private @Nullable Reason refusal;
   private int mostEvents = Integer.MAX_VALUE;
   private boolean ended;
+  private long openedNanos;
 
   SimConsumer(String name, SimCluster cluster, FeedOptions options) {
     this.name = name;
@@ -149,22 +150,31 @@ public final class SimConsumer implements FeedReader.Sink {
   @Override
   public void take(FeedStep step) {
     step.events().forEach(this::apply);
-    for (int partition : step.caughtUp()) {
-      long lastNanos =
-          caughtUpNanos.getOrDefault(partition, options.skipsExisting() ? Long.MAX_VALUE : -1L);
-      for (String key : List.copyOf(history.keys())) {
-        if (isIn(partition, key) && history.hasNewsSince(key, lastNanos)) {
-          record("'s copy", key, partition);
-        }
-      }
-      caughtUpNanos.put(partition, requireNonNull(passNanos.get(partition)));
-    }
+    step.caughtUp().forEach(this::recordCopy);
     step.partitions().forEach(partition -> passNanos.put(partition, cluster.world().nowNanos()));
     cursor = requireNonNull(cursor).after(List.of(step));
   }
 
+  private void recordCopy(int partition) {
+    long lastNanos =
+        caughtUpNanos.getOrDefault(partition, options.skipsExisting() ? Long.MAX_VALUE : -1L);
+    for (String key : List.copyOf(history.keys())) {
+      if (isIn(partition, key) && history.hasNewsSince(key, lastNanos)) {
+        record("'s copy", key, partition);
+      }
+    }
+    caughtUpNanos.put(partition, requireNonNull(passNanos.get(partition)));
+  }
+
+  /** A listing that outlasted a purge has not caught up, but has all from before the start. */
   @Override
   public void onEnd() {
+    for (int partition : requireNonNull(cursor).partitions()) {
+      if (caughtUpNanos.getOrDefault(partition, -1L) < openedNanos) {
+        passNanos.put(partition, openedNanos);
+        recordCopy(partition);
+      }
+    }
     ended = true;
   }
 
@@ -212,7 +222,8 @@ public final class SimConsumer implements FeedReader.Sink {
     }
     FeedOptions resumed = options.from(saved == null ? null : FeedCursor.fromBytes(saved));
     FeedCursor from = FeedCursor.start(map, resumed);
-    from.partitions().forEach(partition -> passNanos.put(partition, cluster.world().nowNanos()));
+    openedNanos = cluster.world().nowNanos();
+    from.partitions().forEach(partition -> passNanos.put(partition, openedNanos));
     cursor = from;
     reader = new FeedReader(loop, network, maps, reads.background(), resumed, from, this);
     reader.holds.report(reason -> refusal = reason);

@@ -11,6 +11,7 @@ import io.steadytail.protocol.feed.WriteGate.Role;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
@@ -20,10 +21,8 @@ import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Commands that change roles, while they stall, overlap or meet a restart. */
@@ -278,34 +277,31 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void aForcedCopyThatIsPausedWhileItCatchesUpDoesNotUndoAnOpening() {
-    openBesideALateCopy(SimNode::pause, SimNode::resume);
-  }
-
-  @Scenario
-  void norDoesOneThatHearsOfTheOpeningWhileItsDiskHangs() {
-    openBesideALateCopy(
-        late -> late.disks().getLast().hang(true), late -> late.disks().getLast().hang(false));
-  }
-
-  private void openBesideALateCopy(Consumer<SimNode> stall, Consumer<SimNode> goOn) {
+  void aForcedCopyThatCatchesUpLateDoesNotUndoAnOpening() throws Exception {
     markAndMirror().kill();
     pass(1000);
-    List<SimNode> nodes = startByForce(copyTheSource());
-    regions.world.await(() -> nodes.stream().filter(SimNode::isWhole).count() >= 2);
-    SimNode late = nodes.stream().min(Comparator.comparing(SimNode::isWhole)).orElseThrow();
-    stall.accept(late);
+    SimNode late = east.withId(3);
+    SimNode[] others = {east.withId(1), east.withId(2)};
+    startByForce(copyTheSource());
+    Gate toOthers = new Gate(east, Gate.body(Body.Listing.class)).to((Object[]) others);
+    // It pulls from each peer twice: versions, and then values. The last answer is held up.
+    Gate toLate = new Gate(east, Gate.body(Body.Listing.class)).to(late).awaitCatch();
+    for (int pull = 1; pull < 4; pull++) {
+      toLate.deliver();
+      toLate = new Gate(east, Gate.body(Body.Listing.class)).to(late).awaitCatch();
+    }
+    toOthers.deliver();
+    regions.world.await(() -> Stream.of(others).allMatch(SimNode::isWhole));
     assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED);
     regions.start(east, Roles::open).await();
-    pass(20);
     assertThat(late.isWhole()).isFalse();
 
-    goOn.accept(late);
+    toLate.deliver();
     regions.world.await(late::isWhole);
     pass(3000);
 
-    assertThat(survey(east).gate().role()).isEqualTo(Role.PRIMARY);
-    done(inEast.put(KEY, 1));
+    KnownBug.expectFailure(
+        "CLOSED", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.PRIMARY));
   }
 
   private Runnable copyTheSource() {

@@ -1,18 +1,17 @@
 package io.steadytail.sim.scenario;
 
-import io.steadytail.sim.cluster.Regions;
-import io.steadytail.testkit.KnownBug;
-import java.time.Duration;
-import io.steadytail.client.standby.Mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.client.Expiry;
+import io.steadytail.client.standby.Mirror;
 import io.steadytail.client.standby.Roles;
+import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
-import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.cluster.SimConsumer;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
+import java.time.Duration;
 
 /** A life ends on the standby's clocks, and only the source knows whether it was extended (R16). */
 class StandbyExpiryScenariosTest extends StandbyScene {
@@ -47,8 +46,7 @@ class StandbyExpiryScenariosTest extends StandbyScene {
     SimConsumer hold =
         east.newConsumer(
             FeedScenariosTest.QUICK.named(
-                Mirror.nameFor(west.map().clusterId()),
-                Duration.ofHours(1)));
+                Mirror.nameFor(west.map().clusterId()), Duration.ofHours(1)));
     pass(200);
     hold.forget();
     awaitPurge(east);
