@@ -133,8 +133,8 @@ class RestartIT {
     }
     Shell up = cluster.run("up", "--port", cluster.port);
     if (up.status() != 0) {
-      // The writes took long enough for node 2 to be left out, so node 1 could be a snapshot.
-      assertThat(up.output()).contains("node-1 restarted while a third node was left out");
+      // Node 1 could be a snapshot.
+      assertThat(up.output()).contains("node-1 restarted, and the only disk");
       cluster.run("accept-loss", "--yes", "--force", "node-0", "node-1").succeeded();
     }
     cluster.awaitHealthy();

@@ -178,6 +178,7 @@ final class Replica {
       checkForRollback(peer.cursor(), peer.presence().pulsesHeard());
     }
     if (peer.reserved() > state.reserved()) {
+      state.noteOpened(theirs.term());
       state.reserve(peer.reserved());
       partition.save();
     }

@@ -31,6 +31,7 @@ import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Incarnations;
 import io.steadytail.replica.peer.KeyCopy;
 import io.steadytail.replica.peer.Level;
+import io.steadytail.replica.peer.Participation;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.Presence;
@@ -89,7 +90,8 @@ class PeerCodecFuzzTest {
             new Stability(new Level(9, 3, 7), new Level(8, 2, 6), 5),
             new Fence(1, 0, 3),
             14,
-            15);
+            15,
+            new Participation(new Participation.Vote(16, 17, 3), 18, 19));
     Stream<Message> exchanges =
         Stream.of(
                 new Body.Hello(),

@@ -83,11 +83,11 @@ final class Advice {
             .sorted()
             .toList();
     if (copies.isEmpty()) {
-      List<Integer> restarted = restartedInPair(waiting);
+      List<Integer> restarted = restarted(waiting);
       return restarted.isEmpty()
           ? giveUp
-          : ("%s restarted while a third node was left out, and the only disk that could confirm its"
-                  + " writes is lost. Unless it was put back to a snapshot, this loses nothing: %s")
+          : ("%s restarted, and the only disk that could confirm the last writes there is lost."
+                  + " Unless a node was put back to a snapshot, this loses nothing: %s")
               .formatted(census.names(restarted, ", "), acceptLoss);
     }
     return ("the folders of %s are copies, which may be old. If each was copied after its node had stopped,"
@@ -97,7 +97,7 @@ final class Advice {
   }
 
   /** The nodes that are doubted only as possible snapshots, if every wait is for such a one. */
-  private List<Integer> restartedInPair(List<Behind> waiting) {
+  private List<Integer> restarted(List<Behind> waiting) {
     List<List<Integer>> doubted = waiting.stream().map(this::soundDisksIn).toList();
     return doubted.stream().anyMatch(List::isEmpty)
         ? List.of()
@@ -105,18 +105,16 @@ final class Advice {
   }
 
   private List<Integer> soundDisksIn(Behind wait) {
-    return wait.nodes().stream()
-        .filter(node -> wait.nodes().size() == 2 && isSoundButWaits(node, wait.partition()))
-        .toList();
+    List<Integer> sound =
+        wait.nodes().stream().filter(node -> census.isSoundButWaits(node, wait.partition())).toList();
+    return wait.nodes().size() - sound.size() <= 1 ? sound : List.of();
   }
 
-  private boolean isSoundButWaits(int node, int partition) {
-    Behind copy = census.behind(node, partition);
-    return copy != null && !copy.knownBad() && !copy.voting() && copy.missingKeys() == 0;
-  }
 
   private boolean wouldEndByVouching(Behind wait) {
-    return wait.nodes().stream().filter(node -> !isOnlyCopied(node, wait.partition())).count() < 2;
+    List<Integer> rest =
+        wait.nodes().stream().filter(node -> !isOnlyCopied(node, wait.partition())).toList();
+    return rest.size() < 2 || rest.equals(soundDisksIn(wait));
   }
 
   private boolean isOnlyCopied(int node, int partition) {

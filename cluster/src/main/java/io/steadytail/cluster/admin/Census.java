@@ -234,4 +234,9 @@ final class Census {
   String names(Collection<Integer> nodes, String separator) {
     return nodes.stream().map(this::name).collect(Collectors.joining(separator));
   }
+
+  boolean isSoundButWaits(int node, int partition) {
+    Behind copy = behind(node, partition);
+    return copy != null && !copy.knownBad() && !copy.voting() && copy.missingKeys() == 0;
+  }
 }

@@ -162,7 +162,7 @@ public final class Loss {
       if (!needed.isEmpty()) {
         stillWaiting++;
         waitingFor.addAll(needed);
-      } else if (lost.getValue().size() == 2) {
+      } else if (lost.getValue().size() == 2 || isOnlyInDoubt(lost.getKey())) {
         withGoodCopy++;
       } else if (mostKeys > 0) {
         withBadCopies++;
@@ -180,6 +180,15 @@ public final class Loss {
         waitingFor.stream().map(census::name).toList(),
         unheard(),
         givenUp());
+  }
+
+  /** Two sound disks count as lost only because either may be a snapshot. */
+  private boolean isOnlyInDoubt(int partition) {
+    return members(partition).stream()
+        .filter(node -> census.isSoundButWaits(node, partition))
+        .map(copies::get)
+        .filter(answer -> answer != null && !givenUpBy(answer).contains(partition))
+        .count() == 2;
   }
 
   private boolean goesOn(int partition) {

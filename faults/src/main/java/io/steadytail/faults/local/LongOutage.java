@@ -115,7 +115,7 @@ final class LongOutage {
    * for the operator. They also say that no write is lost, which the record must still show.
    */
   private void acceptLoss(Server victim, Server other) throws IOException, InterruptedException {
-    operator.awaitProblem(other + " restarted while a third node was left out", () -> {});
+    operator.awaitProblem(other + " restarted, and the only disk", () -> {});
     String said =
         cluster.admin("accept-loss", "--yes", "--force", victim.toString(), other.toString());
     recorder.note(Note.Kind.INFO, "accept-loss said: " + said);

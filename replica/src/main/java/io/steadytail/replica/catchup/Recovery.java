@@ -5,6 +5,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.catchup.Decision.Wait;
 import io.steadytail.replica.catchup.Situation.Age;
 import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.Participation;
 import io.steadytail.replica.peer.Standing;
 import java.util.List;
 import java.util.Map;
@@ -260,12 +261,51 @@ record Recovery(Situation own) {
         .toList();
   }
 
+  private boolean mayBeSnapshot(int member, Map<Integer, Standing> answered) {
+    return hasLostItsPartner(member, answered) || hasLostAWitness(member, answered);
+  }
+
+  /**
+   * Any two members can acknowledge a write. If one is lost, and the other has restarted and not
+   * caught up since, nobody may be left to show that it is a snapshot from before such a write.
+   * Running on does not make the third a witness, since it may have been cut off.
+   *
+   * <p>A third that has not answered is waited for, and a lost one needs an operator anyway. One of
+   * 0.4.0 would not record the loss, so beside it this rule is off.
+   */
+  private boolean hasLostAWitness(int member, Map<Integer, Standing> answered) {
+    Participation shown = participationOf(member, answered);
+    Participation.Vote vote = shown == null ? null : shown.last();
+    if (vote == null || answered.values().stream().anyMatch(peer -> peer.participation() == null)) {
+      return false;
+    }
+    List<Integer> others =
+        own.placement().members().stream().filter(node -> node != member).toList();
+    List<Integer> lost = others.stream().filter(node -> isLost(node, answered)).toList();
+    if (lost.size() != 1 || lost.contains(vote.without())) {
+      return false;
+    }
+    Participation ofLost = participationOf(lost.getFirst(), answered);
+    Participation ofThird =
+        participationOf(others.get(1 - others.indexOf(lost.getFirst())), answered);
+    return ofThird != null
+        && !ofThird.covers(vote)
+        && (ofLost == null || !ofLost.stoppedBefore(vote, ofThird));
+  }
+
+  private @Nullable Participation participationOf(int member, Map<Integer, Standing> answered) {
+    Standing shown = answered.get(member);
+    return member == own.self()
+        ? own.participation()
+        : shown == null ? null : shown.participation();
+  }
+
   /**
    * While a member is left out, only the two others see the writes. If one of them is lost, nobody
    * can tell whether the other has restarted from an old snapshot, so that one counts as lost too.
    * A replica that is whole in a later term has all of those writes, and settles the doubt.
    */
-  private boolean mayBeSnapshot(int member, Map<Integer, Standing> answered) {
+  private boolean hasLostItsPartner(int member, Map<Integer, Standing> answered) {
     Standing shown = answered.get(member);
     Fence found =
         member == own.self() ? own.unconfirmed() : shown == null ? null : shown.unconfirmed();

@@ -1,7 +1,5 @@
 package io.steadytail.replica.catchup;
 
-import static java.util.Objects.requireNonNull;
-
 import io.steadytail.core.Invariant;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
@@ -228,9 +226,7 @@ final class Sift {
   /** A peer that went on with another disk of this node did so under a later fence. */
   private boolean isOlderThan(List<Standing> doubted) {
     return !partition.state.mayHaveLostState()
-        && doubted.stream()
-            .map(peer -> requireNonNull(peer.unconfirmed()))
-            .anyMatch(found -> found.rank() > partition.state.lastWholeRank());
+        && doubted.stream().anyMatch(peer -> peer.foundRank() > partition.state.lastWholeRank());
   }
 
   /** A peer that went on without a write has a ceiling above it (R1). */

@@ -5,6 +5,7 @@ import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Fitness;
+import io.steadytail.replica.peer.Participation;
 import io.steadytail.replica.peer.Peer;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param bad its disk is known bad
  * @param unconfirmed as in a standing
  * @param forcedMark as in a standing
+ * @param participation as in a standing
  * @param well it has room, and can store
  * @param links to everyone whom a new term must reach. Removed nodes are not among them
  * @param accepted the nodes whose loss an operator has accepted
@@ -33,6 +35,7 @@ record Situation(
     boolean bad,
     @Nullable Fence unconfirmed,
     long forcedMark,
+    Participation participation,
     Age age,
     boolean well,
     Members members,
@@ -75,6 +78,7 @@ record Situation(
         state.isBad(),
         state.unconfirmed(),
         state.forcedMark(),
+        state.participation(),
         ageOf(partition),
         partition.shard.peers().ownFitness() == Fitness.WELL,
         new Members(

@@ -3,9 +3,11 @@ package io.steadytail.replica.partition;
 import static java.util.Objects.requireNonNull;
 
 import io.steadytail.core.Invariant;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.FenceCount;
 import io.steadytail.replica.peer.Incarnation;
+import io.steadytail.replica.peer.Participation;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.Presence;
 import io.steadytail.replica.peer.Standing;
@@ -30,6 +32,7 @@ public final class OwnIncarnation {
 
   private final Partition partition;
   private int fencedAttempt = NEVER;
+  private int removedAtFence = Member.NONE;
 
   /** From its first fence on, a higher bid from its own disk is a successor's too. */
   private boolean established;
@@ -106,9 +109,32 @@ public final class OwnIncarnation {
       state.countStart();
     }
     fencedAttempt = partition.attempt();
+    removedAtFence = removedMember();
     Incarnation own = requireNonNull(state.incarnations().of(self()));
     state.record(self(), own.afterFence());
     partition.save();
+  }
+
+  /** Brings the state's {@link Participation} up to date, before it is saved. */
+  void noteParticipation() {
+    PartitionState state = partition.state;
+    if (partition.isWhole()) {
+      state.noteMayVote(state.fence().excludesSomeone() ? state.fence().out() : removedMember());
+    } else if (fencedAttempt == partition.attempt()) {
+      // A restart forgets an operator's word. The doubt must then return, or no loss is recorded.
+      boolean restsOnWord = partition.accepted.held().mark() > state.watermarks().loss().mark();
+      state.noteMayVote(restsOnWord ? Member.NONE : removedAtFence);
+      if (state.isBad() && !restsOnWord) {
+        state.noteRebuilding();
+      }
+    }
+  }
+
+  private int removedMember() {
+    return partition.sources().stream()
+        .filter(partition.shard.peers()::isRemoved)
+        .findFirst()
+        .orElse(Member.NONE);
   }
 
   /**

@@ -354,6 +354,7 @@ public final class Partition {
   public void saveCursors() {
     if (!closed) {
       state.keep(reservations.toSave());
+      incarnation.noteParticipation();
       state.checkBeforeSaving(shard.self());
       shard.store().replication().putState(id, state.encode());
     }
@@ -401,7 +402,8 @@ public final class Partition {
         barrier.shown(),
         state.unconfirmed(),
         state.ceilingGained(),
-        state.forcedMark());
+        state.forcedMark(),
+        state.participation());
   }
 
   /** Calls another holder. {@code done} runs later, once, with null if no answer came. */

@@ -2,6 +2,7 @@ package io.steadytail.replica.partition;
 
 import io.steadytail.core.Invariant;
 import io.steadytail.engine.Position;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.partition.QuorumMode.Escrowed;
 import io.steadytail.replica.partition.QuorumMode.Excluding;
@@ -14,6 +15,8 @@ import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Incarnations;
+import io.steadytail.replica.peer.Participation;
+import io.steadytail.replica.peer.Participation.Vote;
 import io.steadytail.replica.peer.Protos;
 import io.steadytail.replica.peer.Stability;
 import io.steadytail.replica.peer.Standing;
@@ -46,6 +49,7 @@ public final class PartitionState {
   private DiskTrust trust;
 
   private @Nullable Fence unconfirmed;
+  private Participation participation = Participation.NONE;
   private long ceilingGained;
   private long forcedMark;
   private long lastWholeRank;
@@ -64,6 +68,9 @@ public final class PartitionState {
 
   /** Not saved: whether this process has voted. */
   private boolean hasVoted;
+
+  /** Not saved: the last vote that this process found on the disk, until it has caught up. */
+  private @Nullable Vote foundVote;
 
   /** Not saved. */
   private final Doubt doubt = new Doubt();
@@ -169,9 +176,44 @@ public final class PartitionState {
 
   /** No running process vouches for the disk, which may have been put back to a snapshot. */
   public void markRestarted() {
+    foundVote = participation.last();
     if (fence.excludesSomeone()) {
       unconfirmed = fence;
     }
+  }
+
+  /** As a standing shows it. */
+  public Participation participation() {
+    return participation.withLast(foundVote);
+  }
+
+  /**
+   * For a replica that has fenced, and so may come to vote without another word to a third member.
+   *
+   * @param without as in a {@link Vote}
+   */
+  void noteMayVote(int without) {
+    participation = participation.withLast(Vote.under(fence, without));
+  }
+
+  /** For a known-bad disk that has fenced, once the others are known to do without it. */
+  void noteRebuilding() {
+    if (participation.badSinceRank() == 0) {
+      participation = participation.withBadSince(fence.rank());
+    }
+  }
+
+  /** Hears of an open term. If this disk never reserved it, a later state of it may have. */
+  public void noteOpened(int term) {
+    if (foundVote != null && term > reserved) {
+      foundVote = new Vote(term, foundVote.savedRank(), Member.NONE);
+      participation = participation.withLast(foundVote);
+    }
+  }
+
+  /** This state may be from a rebuild that has since ended. */
+  private void forgetRebuild() {
+    participation = participation.withBadSince(0);
   }
 
   public void markBad() {
@@ -182,6 +224,7 @@ public final class PartitionState {
   }
 
   public void markCopied() {
+    forgetRebuild();
     if (trust == DiskTrust.GOOD) {
       trust = DiskTrust.COPIED;
     }
@@ -212,6 +255,7 @@ public final class PartitionState {
 
   /** A lost tombstone may have uncovered an old value, just as a rollback would (R8). */
   public void markLostKeys() {
+    forgetRebuild();
     markDamaged();
     mayHaveLostState |= !eras.isOldCopy();
     eras = eras.withClean(Math.min(0, eras.clean()));
@@ -224,6 +268,7 @@ public final class PartitionState {
 
   /** For a copy that may hold failed writes which the others have gone on without (R1). */
   public void markOldCopy() {
+    forgetRebuild();
     markBad();
     eras = eras.ofOldCopy();
   }
@@ -259,6 +304,8 @@ public final class PartitionState {
     forcedMark = 0;
     fruitlessStarts = 0;
     unconfirmed = null;
+    foundVote = null;
+    participation = participation.withBadSince(0).holdingTermsBelow(Fence.termOf(fenceRank));
     mayHaveLostState = false;
     foundedUnder = null;
     eras = eras.withClean(eras.admission());
@@ -331,6 +378,7 @@ public final class PartitionState {
   /** It holds every acknowledged write, and has a part in each later one of this term. */
   public void seal() {
     mode = new Sealed();
+    noteSeal();
   }
 
   /** Null gives the escrow up, after which a plain seal needs another pull. */
@@ -340,6 +388,14 @@ public final class PartitionState {
       endSeal();
     } else {
       mode = new Escrowed(next);
+      noteSeal();
+    }
+  }
+
+  /** What a seal has brought stays when the seal ends. */
+  private void noteSeal() {
+    if (holdsEveryWrite()) {
+      participation = participation.holdingTermsBelow(fence.term() + 1);
     }
   }
 
@@ -483,7 +539,7 @@ public final class PartitionState {
   boolean inherit(Watermarks shown) {
     Watermarks before = watermarks;
     watermarks = before.inheriting(shown);
-    if (unconfirmed != null && !hasVoted) {
+    if ((unconfirmed != null || foundVote != null) && !hasVoted) {
       ceilingGained += watermarks.ceiling() - before.ceiling();
     }
     return !watermarks.equals(before);
@@ -588,6 +644,7 @@ public final class PartitionState {
             .setLastWholeRank(lastWholeRank)
             .setCeilingGained(ceilingGained)
             .setForcedMark(forcedMark)
+            .setParticipation(Protos.write(participation))
             .setStranded(Protos.write(stranded));
     switch (mode) {
       case Sealed _ -> out.setSealed(true);
@@ -619,6 +676,10 @@ public final class PartitionState {
     state.trust = read(in.getTrust());
     state.fence = Protos.read(in.getFence());
     state.reserved = in.getReserved();
+    state.participation =
+        in.hasParticipation()
+            ? Protos.read(in.getParticipation())
+            : Participation.NONE.withLast(Vote.under(state.fence, state.fence.out()));
     state.changeEscrow(in.hasEscrow() ? Protos.read(in.getEscrow()) : null);
     if (in.getSealed()) {
       state.seal();

@@ -57,6 +57,10 @@ final class ExchangeCodec {
     if (unconfirmed != null) {
       out.setUnconfirmed(Protos.write(unconfirmed));
     }
+    Participation participation = standing.participation();
+    if (participation != null) {
+      out.setParticipation(Protos.write(participation));
+    }
     return out.build();
   }
 
@@ -78,7 +82,8 @@ final class ExchangeCodec {
         read(standing.getStability()),
         standing.hasUnconfirmed() ? Protos.read(standing.getUnconfirmed()) : null,
         standing.getCeilingGained(),
-        standing.getForcedMark());
+        standing.getForcedMark(),
+        standing.hasParticipation() ? Protos.read(standing.getParticipation()) : null);
   }
 
   private static PurgeProto.Stability write(Stability stability) {

@@ -20,6 +20,10 @@ public record Fence(int term, int restarts, int out) {
     return (long) term << 32 | restarts;
   }
 
+  public static int termOf(long rank) {
+    return (int) (rank >>> 32);
+  }
+
   public boolean excludesSomeone() {
     return out != Member.NONE;
   }

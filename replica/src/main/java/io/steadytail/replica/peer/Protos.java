@@ -63,6 +63,31 @@ public final class Protos {
     return new Fence(fence.getTerm(), fence.getRestarts(), fence.getOut());
   }
 
+  public static FieldsProto.Participation write(Participation part) {
+    var out =
+        FieldsProto.Participation.newBuilder()
+            .setBadSinceRank(part.badSinceRank())
+            .setHoldsTermsBelow(part.holdsTermsBelow());
+    if (part.last() instanceof Participation.Vote(int term, long savedRank, int without)) {
+      out.setLast(
+          FieldsProto.Participation.Vote.newBuilder()
+              .setTerm(term)
+              .setSavedRank(savedRank)
+              .setWithout(without));
+    }
+    return out.build();
+  }
+
+  public static Participation read(FieldsProto.Participation part) {
+    FieldsProto.Participation.Vote last = part.getLast();
+    return new Participation(
+        part.hasLast()
+            ? new Participation.Vote(last.getTerm(), last.getSavedRank(), last.getWithout())
+            : null,
+        part.getBadSinceRank(),
+        part.getHoldsTermsBelow());
+  }
+
   public static FieldsProto.Eras write(Eras eras) {
     return FieldsProto.Eras.newBuilder()
         .setSpared(eras.spared())

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param ceilingGained how far its ceiling has risen since it found that fence
  * @param forcedMark if only an operator's word says that its disk is current, the mark of the loss
  *     that this may be. Otherwise zero
+ * @param participation null from a node of 0.4.0
  */
 public record Standing(
     Placement placement,
@@ -38,11 +39,18 @@ public record Standing(
     Stability stability,
     @Nullable Fence unconfirmed,
     long ceilingGained,
-    long forcedMark) {
+    long forcedMark,
+    @Nullable Participation participation) {
 
   /** The ceiling that an unconfirmed disk had, before it heard from its peers. */
   public long foundCeiling() {
     return watermarks.ceiling() - ceilingGained;
+  }
+
+  /** The rank of the fence that a restarted disk had, before it heard from its peers. */
+  public long foundRank() {
+    Participation.Vote vote = participation == null ? null : participation.last();
+    return unconfirmed != null ? unconfirmed.rank() : vote == null ? 0 : vote.savedRank();
   }
 
   /** By a plain seal, or by one in escrow. */

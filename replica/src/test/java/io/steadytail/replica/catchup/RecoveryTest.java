@@ -17,6 +17,7 @@ import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Incarnations;
 import io.steadytail.replica.peer.Level;
+import io.steadytail.replica.peer.Participation;
 import io.steadytail.replica.peer.Presence;
 import io.steadytail.replica.peer.Stability;
 import io.steadytail.replica.peer.Standing;
@@ -104,7 +105,15 @@ final class RecoveryTest {
           new Stability(Level.ZERO, Level.ZERO, Stability.COMPLETE),
           unconfirmed(),
           0,
-          0);
+          0,
+          participation());
+    }
+
+    Participation participation() {
+      return new Participation(
+          is == Is.RESTARTED ? Participation.Vote.under(fence, fence.out()) : null,
+          0,
+          seal == Seal.NONE ? 0 : fence.term() + 1);
     }
   }
 
@@ -133,8 +142,27 @@ final class RecoveryTest {
       return node == own.self() ? !own.bad() : peer(node).hasGoodDisk();
     }
 
-    /** Whether it restarted with one member out, and the only other to see its writes is lost. */
     boolean isUncheckable(int node) {
+      return hasLostItsPartner(node)
+          || MEMBERS.stream().anyMatch(other -> other != node && mayLackWritesOf(node, other));
+    }
+
+    /** Whether it restarted, and may have shared writes with that lost disk alone. */
+    private boolean mayLackWritesOf(int node, int lost) {
+      int third = A + B + C - node - lost;
+      if (!isKnown(lost) || hasGoodDisk(lost) || !hasGoodDisk(third)) {
+        return false;
+      }
+      boolean restarted =
+          node == own.self() ? own.participation().last() != null : peer(node).is == Is.RESTARTED;
+      Fence last = node == own.self() ? own.fence() : peer(node).fence;
+      boolean thirdHasThem =
+          peer(third).seal != Seal.NONE && peer(third).fence.term() >= last.term();
+      return restarted && last.out() != lost && !thirdHasThem;
+    }
+
+    /** Whether it restarted with one member out, and the only other to see its writes is lost. */
+    private boolean hasLostItsPartner(int node) {
       Fence found = node == own.self() ? own.unconfirmed() : peer(node).unconfirmed();
       if (found == null) {
         return false;
@@ -381,6 +409,10 @@ final class RecoveryTest {
                     bad,
                     out != Member.NONE && v.age == Age.NEW ? new Fence(TERM, 0, out) : null,
                     0,
+                    Participation.NONE.withLast(
+                        v.age == Age.NEW
+                            ? Participation.Vote.under(Fence.opening(TERM), out)
+                            : null),
                     bad && v.age == Age.FOUNDER ? Age.NEW : v.age,
                     v.well,
                     new Members(v.known, v.canvassed, List.of()),
@@ -433,6 +465,7 @@ final class RecoveryTest {
         true,
         null,
         0,
+        Participation.NONE,
         Age.NEW,
         true,
         sure,

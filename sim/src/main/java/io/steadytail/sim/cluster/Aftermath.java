@@ -79,8 +79,8 @@ final class Aftermath {
   }
 
   /**
-   * One lost disk makes two beside a copy that a pair purged without, or beside a partner that
-   * restarted with the third left out. That partner holds every write, so nothing may then be lost.
+   * One lost disk makes two beside a copy that a pair purged without, or beside members that have
+   * restarted. Those hold every write, so nothing may then be lost.
    */
   private boolean followsFromOneLoss(ShardStatus.Behind wait) {
     return wiretap.hasPairPurged(wait.partition())

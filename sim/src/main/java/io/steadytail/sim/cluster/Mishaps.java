@@ -15,7 +15,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The simulator's own record of who restarted while a member was left out, and whose disk it took.
+ * The simulator's own record of who restarted, who was left out then, and whose disk it took.
  *
  * <p>It judges the nodes' demands for an operator, so it never reads which disks they doubt or call
  * bad. The wire only shows it whom a fence leaves out, when a catch-up has ended, and who gives up
@@ -33,13 +33,11 @@ final class Mishaps implements SimNetwork.Filter {
     /** A fence can be saved and not shown until after the next start. */
     boolean silentSinceStart;
 
-    /** Those who were left out at its starts since it was last whole. */
+    /** Who was left out, if anyone, at each of its starts since it was last whole. */
     final Set<Integer> outAtStarts = new HashSet<>();
 
     void noteStart() {
-      if (out != Member.NONE) {
-        outAtStarts.add(out);
-      }
+      outAtStarts.add(out);
     }
   }
 
@@ -70,8 +68,8 @@ final class Mishaps implements SimNetwork.Filter {
   }
 
   /**
-   * Whether one of these lost its disk, and the others restarted as its partners while a third was
-   * left out, and have not caught up since.
+   * Whether one of these lost its disk, and the others restarted while it was not left out, and
+   * have not caught up since.
    */
   boolean areLostAndItsRestartedPartners(int partition, List<Integer> nodes, IntPredicate isGone) {
     return nodes.stream()

@@ -166,6 +166,7 @@ class CatchUpScenariosTest extends Scene {
     fetches.awaitCatch();
     wipe(b);
     fetches.lift();
+    vouchForRestartsBeside(b, c);
     awaitWhole(b, c);
 
     assertThat(read(a, c, KEY)).isNull();

@@ -60,6 +60,7 @@ class DiskScenariosTest extends Scene {
     await(c::isWhole);
     restart(c);
     wipe(b);
+    vouchForRestartsBeside(b, c);
 
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
@@ -238,6 +239,7 @@ class DiskScenariosTest extends Scene {
     dataOf(b).wipe();
     a.start();
     b.start();
+    vouchForRestartsBeside(b, a);
 
     assertEveryPairReads(KEY, put.value());
     assertEveryPairReads("next", next);

@@ -95,6 +95,7 @@ class FounderScenariosTest extends Scene {
 
     assertRefused(tryRead(b, c, KEY));
     a.start();
+    vouchForRestartsBeside(b, a);
     assertThat(read(b, c, KEY)).isEqualTo(value);
   }
 

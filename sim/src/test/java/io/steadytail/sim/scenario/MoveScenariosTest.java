@@ -200,6 +200,7 @@ class MoveScenariosTest extends Scene {
     dataOf(c).wipeAllBut(SpareMap.FILE);
     List.of(a, c).forEach(SimNode::start);
     pledges.lift();
+    vouchForRestartsBeside(c, a);
 
     assertThat(read(a, n, KEY)).isEqualTo(value);
   }

@@ -67,6 +67,7 @@ class ReturnAfterLossScenariosTest extends Scene {
     rollBack(a, missing);
     b.start();
     c.start();
+    vouchForRestartsBeside(a, b, c);
     awaitWhole(b, c);
 
     assertThat(read(b, c, KEY)).isNull();
@@ -107,6 +108,7 @@ class ReturnAfterLossScenariosTest extends Scene {
     c.start();
     pass(1000);
     oldDiskSpeaksFirst.lift();
+    vouchForRestartsBeside(a, b, c);
     awaitWhole(b, c);
 
     assertThat(read(b, c, KEY)).isNull();
@@ -185,6 +187,7 @@ class ReturnAfterLossScenariosTest extends Scene {
 
     assertThat(b.behind()).as("B's copy").noneMatch(Behind::knownBad);
     oldDiskSpeaksFirst.lift();
+    vouchForRestartsBeside(a, b, c);
     awaitWhole(a, b, c);
     assertEveryPairReads("since", since);
   }
@@ -203,6 +206,7 @@ class ReturnAfterLossScenariosTest extends Scene {
     rollBack(a, missing);
     b.start();
     c.start();
+    vouchForRestartsBeside(a, b, c);
     awaitWhole(a, b, c);
 
     assertEveryPairReads("since", since);
@@ -226,6 +230,7 @@ class ReturnAfterLossScenariosTest extends Scene {
     c.start();
     pass(1000);
     b.start();
+    vouchForRestartsBeside(a, b, c);
     awaitWhole(b, c);
 
     assertThat(read(b, c, "since")).isEqualTo(since);
@@ -234,6 +239,8 @@ class ReturnAfterLossScenariosTest extends Scene {
   @Scenario
   void aRestartAsItReturnsHoldsNoConditionalWriteBack() {
     loseWhatAAndBWrote();
+    a.crash();
+    awaitSeal(b, c);
     rollBack(a, missing);
     restart(b);
     awaitWhole(b, c);
@@ -248,6 +255,8 @@ class ReturnAfterLossScenariosTest extends Scene {
     Gate repair = stopRepair();
     putOnlyOn(a, "new");
     Snapshot real = dataOf(a).snapshot();
+    a.crash();
+    awaitSeal(b, c);
     rollBack(a, missing);
     List.of(b, c).forEach(this::restart);
     awaitWhole(b, c);
@@ -469,6 +478,7 @@ class ReturnAfterLossScenariosTest extends Scene {
     List.of(a, b, c).forEach(SimNode::crash);
     SavedStates.loseAlongWith(this, a, DAMAGED);
     List.of(a, b, c).forEach(SimNode::start);
+    vouchForRestartsBeside(a, b, c);
     awaitWhole(b, c);
     pass(2000);
 

@@ -168,19 +168,13 @@ class RivalMembersScenariosTest extends Scene {
     afterAForgottenHandover(copy, List.of(), () -> assertRefused(tryRead(a, b, KEY)));
   }
 
-  /** An open bug: the three are just as if B had been switched off, and nothing had moved. */
+  /** The three are just as if B had been switched off, and nothing had moved. */
   @Scenario
-  void oldMembersIfNoMapShowsTheHandoverAndTheRollbackWasBySnapshot() throws Exception {
+  void oldMembersWaitIfNoMapShowsTheHandoverAndTheRollbackWasBySnapshot() throws Exception {
     afterAForgottenHandover(
         NOTHING,
         List.of(),
-        () ->
-            KnownBug.expectFailure(
-                "former members that serve",
-                () ->
-                    assertThat(List.of(b, c))
-                        .as("former members that serve")
-                        .noneMatch(this::votes)));
+        () -> assertThat(List.of(b, c)).as("former members that serve").noneMatch(this::votes));
   }
 
   /**

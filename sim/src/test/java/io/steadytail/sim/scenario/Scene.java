@@ -105,7 +105,7 @@ abstract class Scene {
   }
 
   /**
-   * A node that restarts with a member left out may be a snapshot, if its partner's disk is lost.
+   * A node that restarts may be a snapshot, if its partner's disk is lost.
    * So it must wait for an operator, and name just these disks. This gives the operator's word,
    * which excuses no loss.
    */
@@ -123,6 +123,15 @@ abstract class Scene {
                   .containsExactlyInAnyOrderElementsOf(named);
             });
     cluster.operator().acceptLoss(named);
+  }
+
+  /** The same for members that restart beside one lost disk. None of them may count as bad. */
+  void vouchForRestartsBeside(SimNode lost, SimNode... restarted) {
+    await(() -> Arrays.stream(restarted).allMatch(SimNode::hasStarted) && lost.hasStarted());
+    assertWaitsAndVouchFor(restarted[0], Stream.concat(Stream.of(lost), Arrays.stream(restarted).skip(1)).toArray(SimNode[]::new));
+    for (SimNode node : restarted) {
+      assertThat(node.behind()).as("the copy of %s", node).noneMatch(ShardStatus.Behind::knownBad);
+    }
   }
 
   void assertNeedsNoOperator(SimNode restarted) {

@@ -70,6 +70,7 @@ class SealScenariosTest extends Scene {
 
     assertRefused(tryRead(a, b, KEY));
     c.start();
+    vouchForRestartsBeside(b, c);
     assertThat(read(a, b, KEY)).isEqualTo(value);
   }
 
@@ -124,6 +125,7 @@ class SealScenariosTest extends Scene {
 
     assertRefused(tryRead(a, b, KEY));
     c.start();
+    vouchForRestartsBeside(b, c);
     assertThat(read(a, b, KEY)).isEqualTo(value);
   }
 
@@ -208,6 +210,7 @@ class SealScenariosTest extends Scene {
 
     assertRefused(tryRead(a, b, KEY));
     c.start();
+    vouchForRestartsBeside(a, b, c);
     assertThat(read(a, b, KEY)).isEqualTo(value);
   }
 

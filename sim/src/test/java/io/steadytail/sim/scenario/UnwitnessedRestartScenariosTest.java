@@ -1,0 +1,140 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.cluster.join.SpareMap;
+import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimDisk.Snapshot;
+import java.util.List;
+
+/**
+ * A member that restarts may be a snapshot from just before its last writes. If the only other disk
+ * that can have held those is lost, the partition waits for an operator (R4).
+ */
+class UnwitnessedRestartScenariosTest extends Scene {
+  @Scenario
+  void aSnapshotFromTheMomentAtWhichTheThirdDied() {
+    put(KEY);
+    c.crash();
+    loseAWriteOfAAndB(dataOf(b).snapshot());
+    List.of(a, b, c).forEach(SimNode::start);
+    assertBWaitsAndAccept();
+  }
+
+  @Scenario
+  void aThirdThatRanOnButWasCutOffIsNoWitness() {
+    put(KEY);
+    Gate apart = cutOffC();
+    loseAWriteOfAAndB(dataOf(b).snapshot());
+    apart.lift();
+    List.of(a, b).forEach(SimNode::start);
+    assertBWaitsAndAccept();
+  }
+
+  @Scenario
+  void aSnapshotBesideAPartnerThatIsRemoved() {
+    put(KEY);
+    c.crash();
+    loseAWriteOfAAndB(dataOf(b).snapshot());
+    List.of(b, c).forEach(SimNode::start);
+    cluster.addNode();
+    cluster.operator().remove(a);
+    await(() -> cluster.map().isRemoved(a.id()));
+    assertBWaitsAndAccept();
+  }
+
+  /** The snapshot says that A is left out, but C knows of a term that it never reserved. */
+  @Scenario
+  void aSnapshotFromJustBeforeTheLostNodeCameBack() {
+    put(KEY);
+    a.crash();
+    awaitSeal(b, c);
+    Gate repair = stopRepair().from(c);
+    Snapshot old = dataOf(b).snapshot();
+    a.start();
+    awaitWhole(a);
+    Gate apart = cutOffC();
+    loseAWriteOfAAndB(old);
+    List.of(apart, repair).forEach(Gate::lift);
+    List.of(a, b).forEach(SimNode::start);
+    assertBWaitsAndAccept();
+  }
+
+  @Scenario
+  void aPowerCutThatKillsADiskLosesNothingOnceTheAdviceIsTaken() {
+    put("deleted");
+    delete("deleted");
+    stopRepair();
+    String onB = putMissing(c, KEY);
+    String onC = putMissing(b, "other");
+    List.of(a, b, c).forEach(SimNode::cutPower);
+    wipeShards(a);
+    List.of(b, c).forEach(SimNode::start);
+    await(b::hasStarted);
+    awaitStatus(now -> now.problems().stream().anyMatch(p -> p.remedy().contains("loses nothing")));
+    assertThat(status().problems().getFirst().remedy())
+        .contains("restarted", "snapshot", "steadytail accept-loss", a.name(), b.name(), c.name());
+    vouchForRestartsBeside(a, b, c);
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, onB);
+    assertEveryPairReads("other", onC);
+    assertEveryPairReads("deleted", null);
+  }
+
+  @Scenario
+  void aPowerCutDuringARebuildNeedsNoOperator() {
+    String value = put(KEY);
+    Gate rebuild = stop(Gate.body(Body.Listing.class)).to(a);
+    wipeShards(a);
+    rebuild.awaitCatch();
+    pass(100);
+    List.of(a, b, c).forEach(SimNode::cutPower);
+    rebuild.lift();
+    List.of(a, b, c).forEach(SimNode::start);
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
+  void norDoesANodeThatWasSealedOutAndReturnsBesideAnEmptyDisk() {
+    b.crash();
+    awaitSeal(a, c);
+    String value = put(KEY);
+    b.start();
+    wipeShards(a);
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
+  }
+
+  private Gate cutOffC() {
+    Gate apart = stop(PeerMessage.class).across(c);
+    pass(20);
+    return apart;
+  }
+
+  private void loseAWriteOfAAndB(Snapshot ofB) {
+    putMissing(c, KEY);
+    List.of(a, b).forEach(SimNode::crash);
+    dataOf(a).wipeAllBut(SpareMap.FILE);
+    dataOf(b).rollBack(ofB);
+  }
+
+  private void assertBWaitsAndAccept() {
+    awaitVoteOrDemand(b);
+    pass(1000);
+    assertThat(b.behind())
+        .as("the snapshot's state")
+        .singleElement()
+        .matches(copy -> copy.stage() == Stage.WAITING_FOR_OPERATOR && !copy.voting());
+    assertRefused(tryRead(b, c, KEY));
+    cluster.history().excuseLoss(KEY);
+    cluster
+        .operator()
+        .acceptLoss(b.behind().getFirst().nodes().stream().map(cluster::withId).toList());
+    awaitWhole(b, c);
+    await(() -> c.storeOf(0).replication().lossMark(0) > 0);
+  }
+}
