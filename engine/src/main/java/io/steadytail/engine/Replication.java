@@ -80,6 +80,14 @@ public final class Replication {
     return parts.catalog.hasEverReached(position, parts.memtable.sequence());
   }
 
+  /**
+   * Keeps only the last few dozen openings. Call it only while no position in an earlier one can
+   * make this store seem an old copy.
+   */
+  public void forgetOldOpenings() {
+    parts.catalog.forgetOldOpenings();
+  }
+
   /** Saves the next pulse, and those heard. That needs no free space, and leaves the log alone. */
   public void pulse(Consumer<Pulse> saved) {
     long opening = parts.catalog.opening();

@@ -31,12 +31,20 @@ final class Pulses {
     if (!saving && shard.now() - dueNanos >= 0) {
       saving = true;
       dueNanos = shard.now() + shard.settings().pulseInterval().toNanos();
+      if (!replicas.isEmpty() && replicas.stream().allMatch(Pulses::hasSavedItsCatchUp)) {
+        store.forgetOldOpenings();
+      }
       store.pulse(
           saved -> {
             saving = false;
             shard.peers().setOwnPulse(saved);
           });
     }
+  }
+
+  /** From then on, a cursor from an earlier life proves no rollback. */
+  private static boolean hasSavedItsCatchUp(Replica replica) {
+    return replica.partition.isWhole() && !replica.partition.isSaving();
   }
 
   /** A pulse is shown only beside a cursor into its opening, so no others need be kept. */

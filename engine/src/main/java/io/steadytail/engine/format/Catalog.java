@@ -104,8 +104,9 @@ public final class Catalog {
     if (!openings.isEmpty()) {
       openings.add(new Position(openings.removeLast().opening(), sequence));
     }
-    if (openings.size() >= OPENINGS_KEPT) {
-      forgetAnOpening();
+    if (2 * unnamed.size() >= OPENINGS_KEPT) {
+      // Recent ones stay, since a crash may have beaten the saving of a name.
+      forget(openings.stream().filter(each -> unnamed.contains(each.opening())).findFirst().orElseThrow());
     }
     unnamed.add(opening);
     openings.add(new Position(opening, sequence));
@@ -150,16 +151,14 @@ public final class Catalog {
     return openings.getLast().opening();
   }
 
-  /**
-   * A crash loop must not push out the openings that peers' cursors name, or this disk would seem
-   * to be an old copy. Recent ones stay too, since a crash may have beaten the saving of a name.
-   */
-  private void forgetAnOpening() {
-    Position forgotten =
-        openings.stream()
-            .filter(each -> 2 * unnamed.size() < OPENINGS_KEPT || unnamed.contains(each.opening()))
-            .findFirst()
-            .orElseThrow();
+  /** The only way in which an opening that a position names is forgotten. */
+  public void forgetOldOpenings() {
+    while (openings.size() > OPENINGS_KEPT) {
+      forget(openings.getFirst());
+    }
+  }
+
+  private void forget(Position forgotten) {
     openings.remove(forgotten);
     pulses.remove(forgotten.opening());
     unnamed.remove(forgotten.opening());

@@ -7,12 +7,11 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.testkit.KnownBug;
 import org.junit.jupiter.api.RepeatedTest;
 
-/** An open bug: a store remembers only so many of the lives in which it was listed. */
+/** Until it has caught up, a store remembers every life in which it was listed (R4). */
 class ForgottenOpeningScenariosTest extends Scene {
-  private static final String BAD = "a sound disk that counts as bad";
 
   @RepeatedTest(1)
-  void aSealedDiskStaysGoodThroughAnyNumberOfFailedStarts() throws Exception {
+  void aSealedDiskStaysGoodThroughAnyNumberOfFailedStarts() {
     String value = put(KEY);
     pass(1000);
     c.crash();
@@ -30,6 +29,6 @@ class ForgottenOpeningScenariosTest extends Scene {
 
     awaitWhole(a, b, c);
     assertEveryPairReads(KEY, value);
-    KnownBug.expectFailure(BAD, () -> assertThat(bad).as(BAD).isFalse());
+    assertThat(bad).as("a sound disk that counts as bad").isFalse();
   }
 }
