@@ -45,7 +45,7 @@ public final class SpareMap {
     this.shard = shard;
     this.storeFormat = storeFormat;
     this.mayBeOld = mayBeOld;
-    file = new SavedFile<>(shard, shardsDisk, FILE, byte[].class);
+    file = SavedFile.withSmallReserve(shard, shardsDisk, FILE, byte[].class);
   }
 
   /** Hands over what the control folder says, less whatever this copy shows to be out of date. */

@@ -135,16 +135,13 @@ final class Attendance {
     return round;
   }
 
-  /**
-   * Whether it answers, and has told a later roll than this that it has saved the members. One that
-   * can't save its spare may do without, since a new node may be the cure for full disks.
-   */
+  /** Whether it answers, and has told a later roll than this that it has saved the members. */
   boolean confirmsAfter(int node, long earlierRound) {
     Standing standing = standings.get(node);
     return standing != null
         && answers(node)
         && standing.answeredRound > earlierRound
-        && (standing.note == null || !standing.note.lacksMap() || standing.note.failsToSave());
+        && (standing.note == null || !standing.note.lacksMap());
   }
 
   /** Whether it answers promptly, and is neither starting nor about to stop. */

@@ -157,9 +157,8 @@ class FullClusterTest {
     assertThat(centre.awaitBalanced().node(added.name).partitions()).isPositive();
   }
 
-  /** An open bug: only a seat's copy of the map has a reserve. */
   @Test
-  void aRemovalIsSettledThoughNobodyHasRoomForTheMap() throws Exception {
+  void aRemovalIsSettledThoughNobodyHasRoomForTheMap() {
     centre.grow(1);
     Machine dead = centre.node(3);
     centre.awaitBalanced();
@@ -172,8 +171,7 @@ class FullClusterTest {
     centre.runFor(30);
 
     int margin = centre.node(0).node.map().header().margin();
-    KnownBug.expectFailure(
-        "settled", () -> assertThat(margin).as("settled").isEqualTo(MapHeader.SETTLED));
+assertThat(margin).as("settled").isEqualTo(MapHeader.SETTLED);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.steadytail.sim.membership;
 
+import io.steadytail.testkit.SimDisk;
+import java.util.function.Function;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,16 +64,26 @@ class SplitAtACommitTest {
   /** Those would know nothing of it after a restart. */
   @Test
   void aNewcomerMakesNoMajorityIfHalfOfTheNodesCannotSaveIt() {
+    assertANewcomerMakesNoMajorityIfWritesFailOn(node -> node.controlDisk);
+  }
+
+  /** Those would know nothing of it once their control folders were put back. */
+  @Test
+  void norIfTheyCannotSaveItInTheirSpareMaps() {
+    assertANewcomerMakesNoMajorityIfWritesFailOn(node -> node.shardDisk);
+  }
+
+  private void assertANewcomerMakesNoMajorityIfWritesFailOn(Function<Machine, SimDisk> disk) {
     List<Machine> few = foundAndChooseSeats(4, 2);
     List<Machine> others = centre.machines.stream().filter(not(few::contains)).toList();
-    others.forEach(node -> node.controlDisk.failWrites(1));
+    others.forEach(node -> disk.apply(node).failWrites(1));
     few.add(centre.build(1).getFirst());
     few.getLast().start();
     centre.runFor(15);
     assertThat(few.getFirst().node.map().present()).hasSize(5);
 
     splitOnce(few, _ -> true);
-    others.forEach(node -> node.controlDisk.failWrites(0));
+    others.forEach(node -> disk.apply(node).failWrites(0));
 
     assertNoLeaseUntilHealed(few);
   }
