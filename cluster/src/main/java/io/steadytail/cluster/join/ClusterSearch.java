@@ -1,5 +1,10 @@
 package io.steadytail.cluster.join;
 
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.cluster.wire.Control;
+import java.util.HashMap;
+import java.util.Map;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -15,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Finds the cluster that a node with an empty folder should ask to join, by the rule that clients
  * use. Merely asking another would make the node a member there. A name rules out the clusters that
  * lack it. The rule still chooses among those that have none, or that were given the same one.
+ *
+ * <p>Most of the seeds may be stale, and the node's own cluster silent. So a cluster that doesn't list the
+ * node yet must leave no seed that could be in another.
  */
 final class ClusterSearch implements SeedPoll.Verdict {
   private final Loop loop;
@@ -23,6 +31,10 @@ final class ClusterSearch implements SeedPoll.Verdict {
   private final List<Endpoint> seeds;
   private final ClusterName name;
   private final Consumer<ClusterMap> whenFound;
+
+  /** What the seeds that gave no map have said of themselves. */
+  private final Map<Endpoint, Control.Description> described = new HashMap<>();
+
   private @Nullable SeedPoll poll;
   private @Nullable UUID found;
   private @Nullable String doubt;
@@ -46,6 +58,7 @@ final class ClusterSearch implements SeedPoll.Verdict {
   void restart() {
     end();
     found = null;
+    described.clear();
     poll = new SeedPoll(loop, network.anonymous(), seeds, this);
   }
 
@@ -77,9 +90,30 @@ final class ClusterSearch implements SeedPoll.Verdict {
   /** Clients can ask for more, but a node's other seeds may all be waiting to join, as it is. */
   @Override
   public boolean recognises(ClusterMap map) {
-    Member listed = map.named(self.name());
-    return (listed != null && listed.isPlacedLike(self))
+    return listsSelf(map)
         || (poll != null && poll.seedsIn(map.clusterId()).size() >= 2);
+  }
+
+  @Override
+  public @Nullable String objectionTo(ClusterMap map, List<Endpoint> others) {
+    List<String> unsure = others.stream().filter(seed -> mayBeInAnother(seed, map)).map(Endpoint::address).toList();
+    return unsure.isEmpty() || listsSelf(map) || !name.allows(map, self)
+        ? null
+        : ("the seeds lead to the cluster %s, but it doesn't list %s, where another cluster answers or none."
+            + " Start what should run there, or leave only this node's cluster in its 'seeds'")
+            .formatted(map.clusterId(), String.join(", ", unsure));
+  }
+
+  @Override
+  public void ask(Link seed) {
+    seed.send(new Control.Describe());
+  }
+
+  @Override
+  public void hear(Endpoint seed, Message answer) {
+    if (answer instanceof Control.Description description) {
+      described.put(seed, description);
+    }
   }
 
   @Override
@@ -92,5 +126,17 @@ final class ClusterSearch implements SeedPoll.Verdict {
   @Override
   public void unsettled(@Nullable String why) {
     doubt = why;
+  }
+
+  private boolean listsSelf(ClusterMap map) {
+    Member listed = map.named(self.name());
+    return listed != null && listed.isPlacedLike(self);
+  }
+
+  private boolean mayBeInAnother(Endpoint seed, ClusterMap map) {
+    Control.Description said = described.get(seed);
+    return said == null
+        ? !seed.address().equals(self.address())
+        : said.clusterId() != null && !said.clusterId().equals(map.clusterId());
   }
 }

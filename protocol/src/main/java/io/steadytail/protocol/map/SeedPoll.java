@@ -56,6 +56,21 @@ public final class SeedPoll {
     default boolean recognises(ClusterMap map) {
       return false;
     }
+
+    /**
+     * Why the leading cluster won't do yet, or null if it will.
+     *
+     * @param others the seeds that don't speak for it, and are in no cluster that is ruled out
+     */
+    default @Nullable String objectionTo(ClusterMap map, List<Endpoint> others) {
+      return null;
+    }
+
+    /** Lets the asker put a question of its own to a seed that has given no map. */
+    default void ask(Link seed) {}
+
+    /** Hears the answer to that. */
+    default void hear(Endpoint seed, Message answer) {}
   }
 
   private final Loop loop;
@@ -126,12 +141,13 @@ public final class SeedPoll {
     boolean leads =
         (best > second && (2 * best > seeds.size() || best >= ENOUGH_SEEDS))
             || (ranked.size() == 1 && verdict.recognises(ranked.getFirst()));
-    if (leads && (allHeard || isBeyondDoubt(ranked.getFirst()))) {
+    String objection = leads ? objectionTo(ranked.getFirst()) : null;
+    if (leads && objection == null && (allHeard || isBeyondDoubt(ranked.getFirst()))) {
       settled = true;
       network.settleOn(ranked.getFirst().clusterId());
       verdict.settled(ranked.getFirst());
     } else if (allHeard) {
-      verdict.unsettled(answered ? doubt(ranked.size()) : null);
+      verdict.unsettled(objection != null ? objection : answered ? doubt(ranked.size()) : null);
     }
   }
 
@@ -140,11 +156,22 @@ public final class SeedPoll {
         && 2 * seeds.stream().filter(seed -> seed.isIn(map.clusterId())).count() > seeds.size();
   }
 
+  private @Nullable String objectionTo(ClusterMap map) {
+    List<Seed> supporters = supporters(map);
+    return verdict.objectionTo(map, seeds.stream()
+        .filter(seed -> !supporters.contains(seed))
+        .filter(seed -> seed.map == null || !verdict.rulesOut(seed.map))
+        .map(seed -> seed.at).toList());
+  }
+
   private long support(ClusterMap map) {
+    return supporters(map).size();
+  }
+
+  private List<Seed> supporters(ClusterMap map) {
     List<String> listed = map.members().values().stream().map(Member::address).toList();
     return seeds.stream()
-        .filter(seed -> seed.isIn(map.clusterId()) || listed.contains(seed.at.address()))
-        .count();
+        .filter(seed -> seed.isIn(map.clusterId()) || listed.contains(seed.at.address())).toList();
   }
 
   /** The newest map of each cluster that has answered. */
@@ -201,6 +228,7 @@ public final class SeedPoll {
     void ask() {
       if (map == null) {
         link.send(Follow.FROM_NOTHING);
+verdict.ask(link);
       }
     }
 
@@ -227,6 +255,9 @@ public final class SeedPoll {
           answered = true;
           loop.schedule(PATIENCE_NANOS, SeedPoll.this::losePatience);
         }
+        judge();
+      } else if (!(message instanceof MapDelta)) {
+        verdict.hear(at, message);
         judge();
       }
     }

@@ -169,9 +169,8 @@ class WrongClusterTest {
     assertThat(newcomers).allMatch(machine -> machine.started);
   }
 
-  /** A limit: the node sees just what it does in {@link #twoSeedsAreEnoughIfTheRestWaitToJoin}. */
   @Test
-  void twoStaleSeedsOfANewNodeWhoseClusterIsSilent() throws Exception {
+  void twoStaleSeedsOfANewNodeWhoseClusterIsSilent() {
     centre.found(3);
     centre.machines.forEach(Machine::freeze);
     Machine node = centre.build(1).getFirst();
@@ -182,9 +181,33 @@ class WrongClusterTest {
         List.of());
     centre.runFor(20);
 
-    String reason = "a member of the other cluster";
-    KnownBug.expectFailure(
-        reason, () -> assertThat(stale.getFirst().node.map().named(node.name)).as(reason).isNull());
+    assertThat(stale.getFirst().node.map().named(node.name)).isNull();
+  }
+
+  @Test
+  void twoStaleSeedsDoNotOutvoteANewNodesOwnCluster() {
+    centre.found(3);
+    List<Endpoint> seeds = mostlyStaleSeeds();
+    Machine node = centre.build(1).getFirst();
+    node.start(seeds, List.of());
+    centre.runFor(20);
+    assertThat(node.started).isFalse();
+
+    node.kill();
+    node.start(seeds.subList(0, 1), List.of());
+    centre.runFor(10);
+    assertThat(clusterOf(node)).isEqualTo(centre.map().clusterId());
+  }
+
+  @Test
+  void aDeadSeedThatTheClusterListsKeepsNoNewNodeOut() {
+    centre.found(4);
+    centre.node(0).kill();
+    Machine node = centre.build(1).getFirst();
+    node.start();
+    centre.runFor(30);
+
+    assertThat(node.started).isTrue();
   }
 
   @Test
