@@ -98,7 +98,8 @@ public final class Farewell {
     busy = false;
     if (partner != null && partner.sealed() && isWorthAwaiting()) {
       step = Step.TELLING;
-      partition.state.markRestarted();
+      partition.state.leaveProxyWith(partner.presence().life());
+      partition.save();
       stopVoting.run();
       tell();
     }

@@ -347,8 +347,18 @@ record Recovery(Situation own) {
         && !missedPurge(peer)
         && !mayBeSnapshot(node, answered)
         && isOfOurTerm(peer)
+        && holdsAnyProxy(peer)
         && own.isSource(node)
         && own.isSource(peer.fence().out());
+  }
+
+  /**
+   * Another process may be a clone, whose original still votes by proxy. Only the third can then end
+   * that, by hearing of a new term.
+   */
+  private boolean holdsAnyProxy(Standing partner) {
+    Long holder = own.proxyHolder();
+    return holder == null || holder == partner.presence().life();
   }
 
   private boolean isOfOurTerm(Standing peer) {

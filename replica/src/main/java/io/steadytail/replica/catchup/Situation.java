@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param unconfirmed as in a standing
  * @param forcedMark as in a standing
  * @param participation as in a standing
+ * @param proxyHolder the life of the process that it has left a proxy, until it has caught up
  * @param well it has room, and can store
  * @param links to everyone whom a new term must reach. Removed nodes are not among them
  * @param accepted the nodes whose loss an operator has accepted
@@ -36,6 +37,7 @@ record Situation(
     @Nullable Fence unconfirmed,
     long forcedMark,
     Participation participation,
+@Nullable Long proxyHolder,
     Age age,
     boolean well,
     Members members,
@@ -79,6 +81,7 @@ record Situation(
         state.unconfirmed(),
         state.forcedMark(),
         state.participation(),
+state.proxyHolder(),
         ageOf(partition),
         partition.shard.peers().ownFitness() == Fitness.WELL,
         new Members(

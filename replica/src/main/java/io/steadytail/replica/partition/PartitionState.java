@@ -50,6 +50,7 @@ public final class PartitionState {
 
   private @Nullable Fence unconfirmed;
   private Participation participation = Participation.NONE;
+  private @Nullable Long proxyHolder;
   private long ceilingGained;
   private long forcedMark;
   private long lastWholeRank;
@@ -182,6 +183,16 @@ public final class PartitionState {
     }
   }
 
+  /** The life of the partner's process that may still vote on reads for this replica. */
+  public @Nullable Long proxyHolder() {
+    return proxyHolder;
+  }
+
+  public void leaveProxyWith(long life) {
+    markRestarted();
+    proxyHolder = life;
+  }
+
   /** As a standing shows it. */
   public Participation participation() {
     return participation.withLast(foundVote);
@@ -305,6 +316,7 @@ public final class PartitionState {
     fruitlessStarts = 0;
     unconfirmed = null;
     foundVote = null;
+    proxyHolder = null;
     participation = participation.withBadSince(0).holdingTermsBelow(Fence.termOf(fenceRank));
     mayHaveLostState = false;
     foundedUnder = null;
@@ -658,6 +670,9 @@ public final class PartitionState {
     if (unconfirmed != null) {
       out.setUnconfirmed(Protos.write(unconfirmed));
     }
+    if (proxyHolder != null) {
+      out.setProxyHolder(proxyHolder);
+    }
     if (completeUpTo != Stability.COMPLETE) {
       out.setCompleteUpTo(completeUpTo);
     }
@@ -697,6 +712,7 @@ public final class PartitionState {
     for (SavedState.PeerCursor each : in.getCursorsList()) {
       state.cursors.put(each.getPeer(), Protos.read(each.getCursor()));
     }
+    state.proxyHolder = in.hasProxyHolder() ? in.getProxyHolder() : null;
     state.stranded = Protos.read(in.getStranded());
     state.unconfirmed = in.hasUnconfirmed() ? Protos.read(in.getUnconfirmed()) : null;
     state.completeUpTo = in.hasCompleteUpTo() ? in.getCompleteUpTo() : Stability.COMPLETE;

@@ -1,5 +1,7 @@
 package io.steadytail.sim.scenario;
 
+import io.steadytail.testkit.SimDisk.Snapshot;
+import io.steadytail.testkit.SimDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
@@ -162,16 +164,52 @@ class SlowDiskScenariosTest extends Scene {
     dataOf(a).hang(false);
   }
 
+  /** The clone has the original's disk and number, and only A could tell it from a restart. */
+  @Scenario
+  void aCloneOfTheHolderTakesNoWriteWhileTheOriginalReadsByProxy() {
+    SimClient reader = readByProxy();
+    Gate apart = stop(message -> !(message instanceof Request || message instanceof Reply)).across(a);
+    List<Snapshot> disks = c.disks().stream().map(SimDisk::snapshot).toList();
+    c.freezeAsTwin();
+    cluster.allowForks();
+    for (int disk = 0; disk < disks.size(); disk++) {
+      c.disks().get(disk).rollBack(disks.get(disk));
+    }
+    b.start();
+    c.start();
+    await(() -> b.hasStarted() && c.hasStarted());
+    client = newClient();
+    Operation write = finish(client.put(KEY, 20, Expiry.NEVER, Duration.ofSeconds(2), NOTHING));
+
+    Gate deaf = stop(message -> !(message instanceof Request || message instanceof Reply)).across(c);
+    stop(Request.class).from(reader).to(b);
+    c.thawTwin();
+    reader.loop().resume();
+    saved(reader.get(KEY, true, Duration.ofSeconds(1), NOTHING));
+    c.killTwin();
+    cluster.history().check();
+    assertRefused(write);
+
+    List.of(apart, deaf).forEach(Gate::lift);
+    dataOf(a).hang(false);
+    awaitWhole(a, b, c);
+  }
+
   /** Returns a client that keeps its connection to the first C. */
   private SimClient readByProxyAndFreezeC() {
+    SimClient reader = readByProxy();
+    c.freezeAsTwin();
+    cluster.network().reset(c.name(), a.name());
+    return reader;
+  }
+
+  private SimClient readByProxy() {
     put(KEY);
     leaveOutA();
     stopB();
     SimClient reader = newClient();
     saved(reader.get(KEY, true, PATIENT, NOTHING));
     reader.loop().pause();
-    c.freezeAsTwin();
-    cluster.network().reset(c.name(), a.name());
     return reader;
   }
 
