@@ -25,4 +25,4 @@ The first draft saved the counts and never read them back. Sound disks then pass
 ## Cost, and what is left
 
 Two small writes and syncs for each shard every 6 s, whatever the number of partitions. A manifest has 25 bytes for each segment.
-A snapshot from the last 12 s before C died can still be missed. [No store can close that](old-copies.md#what-no-store-can-cure).
+A snapshot from the last 12 s before C died can still be missed. Only [an operator for every such restart](bugs/snapshot-beside-a-lost-disk.md) closes that.

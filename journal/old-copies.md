@@ -67,6 +67,7 @@ In each row the nodes have the same disks, clocks and messages in both histories
 | A power cut of all running replicas at t | All of them put back to snapshots from t | Serving after a power cut |
 | A restart of the whole cluster | Originals that were copied without a hand-over, or two adopted copies of each | Serving after a restart |
 
-The first row covers any snapshot that is later than what C last saved of B's log, and earlier than B's leaving C out. On a shard that takes writes, by the default intervals, that is the seconds around C's departure.
+Since 0.5.0 the store [refuses both histories of the first row](bugs/snapshot-beside-a-lost-disk.md).
+That row covers any snapshot that is later than what C last saved of B's log, and earlier than B's leaving C out. On a shard that takes writes, by the default intervals, that is the seconds around C's departure.
 On an idle one it used to reach back to the last write. [Pulses](idle-snapshots.md) cured that.
 A store with a witness outside these nodes could narrow the first two rows. None can close them, short of a write to that witness in every write, which makes it a replica.

@@ -43,7 +43,7 @@ If A's disk is given up too, that makes two, and `accept-loss` does wait for the
 **No later read goes back.** The proxy covers only what B's cursor shows it to hold. C lists what it has stored past that cursor, and notes each item that it takes afterwards. Its own expiry of a value that both hold is covered, since B would expire it too.
 
 **What else A adds.** A read still hears from two of the key's nodes, each with a lease, and expiry still rests on two clocks. A's word also narrows the one hole, which is outside the promises.
-A block-level clone of C, taken after the farewell and started while C still runs, could go on with B. C would then serve old values until it or A heard of either.
+A block-level clone of C, taken after the farewell and started while C still runs, could go on with B. C would then serve old values until it or A heard of either. [That is closed](bugs/clone-beside-a-proxy.md) since 0.5.0.
 
 ## Wrong guesses
 

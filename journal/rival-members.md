@@ -69,4 +69,6 @@ Leases don't help, since A was silent for just as long in both. A way out must g
 or a counter outside the disks that can't be put back. So the limit is stated in the manual instead. It needs a node that was given up and still runs, or else a
 second disk lost before `status` is healthy: a leaver keeps its copy, and so counts, until all three members know of the handover.
 
+Since 0.5.0 the store takes the first way out: [a wiped disk beside a restart needs an operator](bugs/snapshot-beside-a-lost-disk.md). Former members now revive only if C too is put back to a snapshot, which equals a power cut of B and C.
+
 The argument needs B's disk to be the same in both histories, which holds only for a snapshot of its volume. [Copied files are now told apart](bugs/old-copy-unnoticed.md).

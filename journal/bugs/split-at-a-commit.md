@@ -21,5 +21,13 @@ A joint majority of the old and the new electorate was the other design. It need
 **Cost.** A replaced disk starts one roll call later. A zone changes only while most nodes run, whatever their weight.
 A cluster can't grow while half of its control folders refuse writes. A full disk does that only on a file system that copies on write, since `node` now has a reserve, as `raft` has. It can grow by 8 KiB, and is twice as long. A reserve as large as that of `raft` ran the simulator out of heap. Without any, `aNodeJoinsThoughTheOthersHaveNoRoomForTheirControlFiles` failed. A leader of 0.4.0 follows its old rules.
 
-**What is left,** by reading. A node that has saved the change in its control folder confirms it, even if its disk has no room for the spare map. If that control folder is then put back to an old copy, the node has forgotten the change.
-A reserve for the spare would let the leader demand both. That was not tried.
+## The spare map
+
+A node that had saved the change in its control folder confirmed it, even if its disk refused the spare map. That was allowed because a new node may be the cure for full disks. If the control folder was then put back to an old copy, the node had forgotten the change.
+A full disk also kept a removal from being settled, so `accept-loss` needed `--force`.
+
+**Fix.** The spare has the same reserve as `node`, and the leader demands both files.
+
+**Tests.** `norIfTheyCannotSaveItInTheirSpareMaps`, and `FullClusterTest.aRemovalIsSettledThoughNobodyHasRoomForTheMap`.
+
+**Cost.** The file is twice as long, and 16 KiB more. No disk gets a number while half of the nodes can't write to their first shard's folder. A full disk does that only if it copies on write, or has had no free block since 0.4.0 ran on it.

@@ -15,12 +15,24 @@ What remained here is now settled by [the cluster's name](../cluster-name.md), i
 
 **An attempt that failed.** With the clients' rule alone, a seed of the simulator never converged: two members were outnumbered by seeds that were all waiting to join.
 
-**What remains.** Two stale seeds in one other cluster can still take in a node whose own cluster is silent or not created yet. A node that is given only one other seed has only that seed's word. Two `init`s that name different nodes, and not the same least one, are two orders
+**What remains.** Two stale seeds in one other cluster can still take in a node whose own cluster is not created yet. A node that is given only one other seed has only that seed's word. Two `init`s that name different nodes, and not the same least one, are two orders
 to make two clusters, and a node that both name joins one. If a founder dies before it has met the other two, `init` fails, and
 [they go on without it](founder-dies-during-init.md).
 
 **Tests.** `WrongClusterTest`, `FoundingTest.aNodeMayDieAsSoonAsInitHasEnded`.
-In the former, `twoStaleSeedsOfANodeThatWaitsForInit` and `twoStaleSeedsOfANewNodeWhoseClusterIsSilent` are expected to fail.
 
 **Cost.** An empty node fetches the map from each seed, and waits up to a second for silent ones. A new node waits, and logs why, if only one of several seeds is in a cluster
 and that lists too few of the rest. A node at a new address needs a seed that answers.
+
+## Stale seeds beside a silent cluster
+
+Two stale seeds took a new node into another cluster of the same name while its own was silent, or outvoted its one good seed. That was first judged incurable. A checker (a model) saw that the node can wait.
+
+**Fix.** A cluster that doesn't list the node must account for every seed (`ClusterSearch.objectionTo`). A seed is accounted for if it is in that cluster, has an address that its map lists, is in a cluster of another name, or says that it is in none yet.
+So a dead member keeps no newcomer out, and nor do seeds that wait to join.
+
+**Tests.** `twoStaleSeedsOfANewNodeWhoseClusterIsSilent`, and the two after it.
+
+**Cost.** A new node waits, and logs which seed it waits for, if a seed has never been started, or is dead and not written as it advertised itself. Starting that seed, or taking it out of the new node's `seeds`, ends the wait.
+
+**What no store can cure.** If none of its seeds is in its own cluster, the node has just the settings and answers of one that is meant for the other.

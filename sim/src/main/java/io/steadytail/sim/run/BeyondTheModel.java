@@ -31,7 +31,7 @@ final class BeyondTheModel {
         chaos.dice.millis(1000, 2000), () -> chaos.cluster.members().forEach(faults::damageKeys));
   }
 
-  /** While this node is left out, one of the others is wiped and one put back to a snapshot. */
+  /** While this node is down, one of the others is wiped and one put back to a snapshot, from before or after their seal. */
   private void leaveOutForSnapshot(SimNode third) {
     List<SimNode> pair = chaos.cluster.members().stream().filter(node -> node != third).toList();
     if (pair.size() != 2) {
@@ -39,37 +39,23 @@ final class BeyondTheModel {
     }
     third.crash();
     int starts = third.starts();
-    Set<Integer> sealed = new HashSet<>();
-    SimNetwork.Filter watch =
-        (_, _, message, _) -> {
-          if (message instanceof Exchange call
-              && call.from() == pair.getFirst().id()
-              && call.standing().sealed()
-              && call.standing().fence().out() == third.id()) {
-            sealed.add(call.partition());
-          }
-          return true;
-        };
-    chaos.cluster.network().addFilter(watch);
-    BooleanSupplier areSealed =
+    BooleanSupplier goOnAlone =
         () ->
             third.starts() == starts
                 && chaos.cluster.members().size() == 3
-                && pair.stream().allMatch(SimNode::isWhole)
-                && sealed.size() == chaos.cluster.map().placements().size();
-    Duration sealing = chaos.dice.millis(100, 600);
+                && pair.stream().allMatch(SimNode::isWhole);
+    Duration sealing = chaos.dice.oneIn(2) ? Duration.ZERO : chaos.dice.millis(100, 600);
     Duration writing = chaos.dice.millis(20, 300);
     chaos.undoAfter(sealing.plus(writing.multipliedBy(2)), third::start);
     chaos.after(
         sealing,
         () -> {
-          chaos.cluster.network().removeFilter(watch);
-          if (areSealed.getAsBoolean()) {
+          if (goOnAlone.getAsBoolean()) {
             Runnable putBack = takeSnapshot(pair.getFirst());
             chaos.after(
                 writing,
                 () -> {
-                  if (areSealed.getAsBoolean()) {
+                  if (goOnAlone.getAsBoolean()) {
                     chaos.note("snapshot beside a wiped disk", pair);
                     pair.forEach(SimNode::crash);
                     putBack.run();
