@@ -191,6 +191,17 @@ final class Datacentre {
     command(admin -> admin.remove(List.of(nodes).stream().map(node -> node.name).toList()));
   }
 
+  /** Nodes have restarted beside a lost disk. Gives the command that must then lose nothing. */
+  void vouchForRestarts() {
+    String advice = "this loses nothing: steadytail accept-loss ";
+    await(now -> now.problems().stream().anyMatch(each -> each.remedy().contains(advice)));
+    runFor(5); // Partitions come to ask at different moments.
+    String remedy = status().problems().getFirst().remedy();
+    assertThat(remedy).contains(advice);
+    String names = remedy.substring(remedy.indexOf(advice) + advice.length());
+    command(admin -> admin.acceptLoss(List.of(names.split(" "))));
+  }
+
   ClusterStatus status() {
     return command(AdminClient::status);
   }

@@ -39,7 +39,7 @@ class ForgetfulDiskTest {
   void anEmptyFolderDoesNotReviveARemovedPair(int seed, boolean losesShardsToo) {
     Datacentre centre = Datacentre.of(seed, 5, SMALL);
 
-    assertPairStaysOut(centre, losesShardsToo ? Machine::wipe : node -> node.controlDisk.wipe());
+    assertPairStaysOut(centre, losesShardsToo, losesShardsToo ? Machine::wipe : node -> node.controlDisk.wipe());
   }
 
   @Test
@@ -47,7 +47,7 @@ class ForgetfulDiskTest {
     Datacentre centre = Datacentre.of(1, 5, SMALL);
     SimDisk.Snapshot copy = bystander(centre).controlDisk.snapshot();
 
-    assertPairStaysOut(centre, node -> node.controlDisk.rollBack(copy));
+    assertPairStaysOut(centre, false, node -> node.controlDisk.rollBack(copy));
   }
 
   @Test
@@ -56,7 +56,7 @@ class ForgetfulDiskTest {
     SimDisk.Snapshot control = bystander(centre).controlDisk.snapshot();
 
     assertPairStaysOut(
-        centre,
+        centre, true,
         node -> {
           node.controlDisk.rollBack(control);
           node.shardDisk.wipe();
@@ -68,7 +68,7 @@ class ForgetfulDiskTest {
     Datacentre centre = Datacentre.of(1, 5, SMALL);
     SimDisk.Snapshot control = bystander(centre).controlDisk.snapshot();
     assertPairStaysOut(
-        centre,
+        centre, false,
         node -> {
           node.controlDisk.rollBack(control);
           node.shardDisk.remove(SpareMap.FILE);
@@ -96,7 +96,7 @@ class ForgetfulDiskTest {
     SimDisk.Snapshot shard = bystander(centre).shardDisk.snapshot();
 
     assertPairStaysOut(
-        centre,
+        centre, true,
         node -> {
           node.controlDisk.rollBack(control);
           node.shardDisk.rollBack(shard);
@@ -116,7 +116,7 @@ class ForgetfulDiskTest {
           node.shardDisk.rollBack(shard);
         };
 
-    KnownBug.expectFailure(STALE, () -> assertPairStaysOut(centre, putBack));
+    KnownBug.expectFailure(STALE, () -> assertPairStaysOut(centre, false, putBack));
   }
 
   /** They need no rebuild to have a leader, and their leases have yet to end. */
@@ -179,7 +179,7 @@ class ForgetfulDiskTest {
     assertThat(reader.isAnsweredWithin(Duration.ofSeconds(20))).isTrue();
   }
 
-  private static void assertPairStaysOut(Datacentre centre, Consumer<Machine> forget) {
+  private static void assertPairStaysOut(Datacentre centre, boolean losesData, Consumer<Machine> forget) {
     Reader reader = new Reader(centre);
     Machine forgetful = bystander(centre);
     List<Machine> members = centre.membersOf(0);
@@ -205,6 +205,9 @@ class ForgetfulDiskTest {
     knowing.forEach(Machine::start);
     centre.runFor(20);
     assertThat(pair).allMatch(node -> Doorman.removedMessage(node.name).equals(node.failure));
+    if (losesData) {
+      centre.vouchForRestarts();
+    }
     centre.awaitHealthy();
   }
 

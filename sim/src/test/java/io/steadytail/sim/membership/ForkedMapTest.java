@@ -44,7 +44,8 @@ class ForkedMapTest {
     knowing.forEach(Machine::kill);
     rollBack(old, copies);
     List<Machine> later = centre.build(3);
-    later.forEach(Machine::start);
+    // A silent seed that the old map doesn't list would keep them out.
+    later.forEach(node -> node.start(centre.seeds().subList(0, nodes), List.of()));
     centre.runFor(60);
     assertThat(later)
         .allMatch(machine -> machine.started == (2 * oldCopies > seats && 2 * oldCopies > nodes));
@@ -102,6 +103,7 @@ class ForkedMapTest {
     centre.await(status -> status.nodes().stream().anyMatch(node -> node.name().equals(standIn)));
 
     centre.command(admin -> admin.remove(List.of(standIn)));
+    centre.vouchForRestarts();
     centre.awaitBalanced();
     load.finish();
   }
@@ -147,6 +149,7 @@ class ForkedMapTest {
       successor.start();
     } else {
       centre.command(admin -> admin.remove(List.of(standIn)));
+    centre.vouchForRestarts();
     }
     centre.awaitBalanced();
     load.finish();

@@ -64,6 +64,7 @@ class MapQuorumTest {
     seated.forEach(Machine::start);
     centre.runFor(5);
     centre.remove(missing);
+    centre.vouchForRestarts();
     centre.awaitBalanced();
     assertThat(Generation.of(centre.map().version())).isZero();
   }
@@ -90,6 +91,7 @@ class MapQuorumTest {
     assertThat(waiting.unavailablePartitions()).isEqualTo(waiting.node(missing.name).partitions());
 
     centre.remove(missing);
+    centre.vouchForRestarts();
     centre.grow(1);
     assertThat(centre.status().node(missing.name).partitions()).isZero();
     assertThat(Generation.of(centre.map().version())).isZero();
@@ -142,6 +144,7 @@ class MapQuorumTest {
     assertThat(centre.status().problems().getFirst().remedy()).endsWith("node remove node-0");
 
     centre.remove(centre.node(0));
+    centre.vouchForRestarts();
     centre.await(status -> status.unavailablePartitions() == 0);
     centre.grow(1);
     load.finish();
@@ -204,6 +207,7 @@ class MapQuorumTest {
     dead.subList(1, 4).forEach(Machine::start);
     centre.runFor(5);
     centre.remove(dead.getFirst());
+    centre.vouchForRestarts();
     centre.awaitBalanced();
   }
 }

@@ -131,12 +131,11 @@ class DamageAfterRemovalScenariosTest extends Scene {
     newest = putMissing(c, KEY);
     putMany("moves it out of the log that a start replays", 40, 500);
     pass(1000);
-    c.crash();
     a.crash();
+    pass(1000); // Once A is left out, a restart puts no disk in doubt.
     Damage.toValue(this, b, KEY);
     restart(b); // Its cache would heal the value.
     noRepair.lift();
-    c.start();
     SimNode spare = cluster.addNode();
     await(spare::hasStarted);
     var removal = cluster.operator().admin().remove(List.of(a.name()));

@@ -1,5 +1,6 @@
 package io.steadytail.sim.scenario;
 
+import io.steadytail.replica.ShardStatus.Stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
@@ -85,6 +86,7 @@ class LapsedWriteScenariosTest extends Scene {
     restart(a);
     restart(c);
     rollBack(b, old);
+    vouchForRestartsBeside(b, a, c);
 
     assertEveryoneEndsWith(later);
   }
@@ -120,9 +122,13 @@ class LapsedWriteScenariosTest extends Scene {
     putOnlyOn(b, KEY);
     Snapshot real = runEmptyWithoutFencing();
     List.of(a, c).forEach(this::restart);
+    vouchForRestartsBeside(b, a, c);
     awaitWhole(a, c);
+    String later = appendToNothing();
+    rollBack(b, real);
 
-    assertTheWriteIsWaitedForUntil(() -> rollBack(b, real));
+    await(() -> b.behind().stream().anyMatch(copy -> copy.stage() == Stage.SET_ASIDE));
+    assertThat(read(a, c, KEY)).isEqualTo(later);
   }
 
   @Scenario
@@ -135,7 +141,9 @@ class LapsedWriteScenariosTest extends Scene {
     SavedStates.markDamaged(this, b);
     Gate fence = stop(Gate.body(Body.Hello.class)).from(b);
     cluster.members().forEach(SimNode::start);
-    awaitWhole(a, c);
+    vouchForRestartsBeside(b, a, c);
+    await(cluster.operator()::isIdle);
+    pass(3000);
 
     assertTheWriteIsWaitedForUntil(fence::lift);
   }

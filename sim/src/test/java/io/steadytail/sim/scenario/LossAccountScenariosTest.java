@@ -1,5 +1,6 @@
 package io.steadytail.sim.scenario;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.join.SpareMap;
@@ -26,5 +27,7 @@ class LossAccountScenariosTest extends Scene {
 
     assertThat(valueOn(n, KEY)).isNull();
     assertThat(a.countsOnUnmapped(n)).isTrue();
+    List.of(a, b).forEach(SimNode::start);
+    vouchForRestartsBeside(n, a, b);
   }
 }

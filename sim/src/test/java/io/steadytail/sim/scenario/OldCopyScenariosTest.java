@@ -53,10 +53,22 @@ class OldCopyScenariosTest extends Scene {
   @Scenario
   void oneCopiedFolderNeedsNoOperator() {
     String value = put(KEY);
+    b.cutPower();
+    b.noteCopiedFiles();
+
+    b.start();
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
+  void besideRestartsItNeedsOneButLosesNothing() {
+    String value = put(KEY);
     List.of(a, b, c).forEach(SimNode::cutPower);
     b.noteCopiedFiles();
 
     List.of(a, b, c).forEach(SimNode::start);
+    vouchForRestartsBeside(b, a, c);
     awaitWhole(a, b, c);
     assertEveryPairReads(KEY, value);
   }
@@ -173,8 +185,12 @@ class OldCopyScenariosTest extends Scene {
     awaitWhole(a, b, c);
     assertThat(c.storeOf(0).replication().lossMark(0)).isZero();
 
+    Gate rebuild = stop(Gate.body(Body.Listing.class)).to(a);
+    wipeShards(a);
+    rebuild.awaitCatch();
+    pass(100);
     a.crash();
-    dataOf(a).wipeAllBut(SpareMap.FILE);
+    rebuild.lift();
     b.vouchForFiles();
     restartAll();
 
@@ -226,7 +242,7 @@ class OldCopyScenariosTest extends Scene {
 
     assertThat(List.of(a, b, c)).as("replicas that serve").noneMatch(SimNode::isWhole);
     assertRefusedUntilAccepted(b, c);
-    assertThat(awaitRemedyForLoss()).contains("restarted while", "snapshot");
+    assertThat(awaitRemedyForLoss()).contains("B restarted", "snapshot");
     cluster.operator().acceptLoss(List.of(a, b));
     awaitWhole(a, b, c);
   }
@@ -325,7 +341,7 @@ class OldCopyScenariosTest extends Scene {
     pass(10_000);
 
     assertThat(List.of(a, b, c)).noneMatch(SimNode::isWhole);
-    cluster.operator().acceptLoss(List.of(a, b));
+    cluster.operator().acceptLoss(List.of(a, b, c));
   }
 
   @Scenario

@@ -254,6 +254,7 @@ class RecordPurgeScenariosTest extends RoundScene {
     Eras eras = SavedStates.markDamaged(this, c);
     assertThat(version.counter()).isBetween(eras.settled() + 1, eras.floor());
     cluster.members().forEach(SimNode::start);
+    vouchForRestartsBeside(c, a, b);
     awaitWhole(c);
 
     assertThat(valueOn(c, KEY)).isEqualTo(onlyCopy);

@@ -255,16 +255,16 @@ class ReturnAfterLossScenariosTest extends Scene {
     Gate repair = stopRepair();
     putOnlyOn(a, "new");
     Snapshot real = dataOf(a).snapshot();
-    a.crash();
-    awaitSeal(b, c);
     rollBack(a, missing);
     List.of(b, c).forEach(this::restart);
+    vouchForRestartsBeside(a, b, c);
     awaitWhole(b, c);
     repair.lift();
     append("new");
     String later = valueOn(c, "new");
     rollBack(a, real);
-    awaitWhole(a, b, c);
+    await(() -> isAt(a, Stage.SET_ASIDE));
+    discardCopyOfA();
     pass(500);
 
     assertEveryPairReads("new", later);
@@ -475,10 +475,11 @@ class ReturnAfterLossScenariosTest extends Scene {
   }
 
   private void assertAIsSetAsideAfterDamage() {
-    List.of(a, b, c).forEach(SimNode::crash);
+    a.crash();
+    awaitSeal(b, c);
+    List.of(b, c).forEach(SimNode::crash);
     SavedStates.loseAlongWith(this, a, DAMAGED);
     List.of(a, b, c).forEach(SimNode::start);
-    vouchForRestartsBeside(a, b, c);
     awaitWhole(b, c);
     pass(2000);
 
