@@ -107,7 +107,7 @@ class RestartIT {
     awaitInLogOfNodeZero("belongs to another cluster");
     ProcessHandle.of(cluster.pid(0)).ifPresent(ending -> ending.onExit().join());
     Shell.run("rm", "-r", cluster.folder(0)).succeeded();
-    cluster.up();
+    startAllAndVouchForRestarts();
     expect(KEYS, "own");
   }
 
@@ -131,15 +131,22 @@ class RestartIT {
     for (int key = 0; key < 4; key++) {
       assertThat(cluster.redis(key % 2 * 2, "get", key)).startsWith("REFUSED");
     }
-    Shell up = cluster.run("up", "--port", cluster.port);
-    if (up.status() != 0) {
-      // Node 1 could be a snapshot.
-      assertThat(up.output()).contains("node-1 restarted, and the only disk");
-      cluster.run("accept-loss", "--yes", "--force", "node-0", "node-1").succeeded();
-    }
-    cluster.awaitHealthy();
+    startAllAndVouchForRestarts();
     cluster.kill(1);
     expect(KEYS, "new");
+  }
+
+  /** Beside node 0's lost disk, a node that has restarted could be a snapshot. */
+  private void startAllAndVouchForRestarts() {
+    assertThat(cluster.run("up", "--port", cluster.port).failed())
+        .contains("restarted, and the only disk", "this loses nothing");
+    // A command covers only the partitions that have come to ask for it.
+    Shell.eventually(
+        () -> {
+          cluster.run("accept-loss", "--yes", "node-0", "node-1", "node-2");
+          cluster.run("status").succeeded();
+        });
+    cluster.awaitHealthy();
   }
 
   private void awaitInLogOfNodeZero(String text) throws Exception {

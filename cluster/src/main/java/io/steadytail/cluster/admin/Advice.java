@@ -106,10 +106,11 @@ final class Advice {
 
   private List<Integer> soundDisksIn(Behind wait) {
     List<Integer> sound =
-        wait.nodes().stream().filter(node -> census.isSoundButWaits(node, wait.partition())).toList();
+        wait.nodes().stream()
+            .filter(node -> census.isSoundButWaits(node, wait.partition()))
+            .toList();
     return wait.nodes().size() - sound.size() <= 1 ? sound : List.of();
   }
-
 
   private boolean wouldEndByVouching(Behind wait) {
     List<Integer> rest =

@@ -185,10 +185,11 @@ public final class Loss {
   /** Two sound disks count as lost only because either may be a snapshot. */
   private boolean isOnlyInDoubt(int partition) {
     return members(partition).stream()
-        .filter(node -> census.isSoundButWaits(node, partition))
-        .map(copies::get)
-        .filter(answer -> answer != null && !givenUpBy(answer).contains(partition))
-        .count() == 2;
+            .filter(node -> census.isSoundButWaits(node, partition))
+            .map(copies::get)
+            .filter(answer -> answer != null && !givenUpBy(answer).contains(partition))
+            .count()
+        == 2;
   }
 
   private boolean goesOn(int partition) {

@@ -1,17 +1,17 @@
 package io.steadytail.cluster.join;
 
-import io.steadytail.protocol.net.Message;
-import io.steadytail.protocol.net.Link;
 import io.steadytail.cluster.wire.Control;
-import java.util.HashMap;
-import java.util.Map;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.SeedPoll;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * use. Merely asking another would make the node a member there. A name rules out the clusters that
  * lack it. The rule still chooses among those that have none, or that were given the same one.
  *
- * <p>Most of the seeds may be stale, and the node's own cluster silent. So a cluster that doesn't list the
- * node yet must leave no seed that could be in another.
+ * <p>Most of the seeds may be stale, and the node's own cluster silent. So a cluster that doesn't
+ * list the node yet must leave no seed that could be in another.
  */
 final class ClusterSearch implements SeedPoll.Verdict {
   private final Loop loop;
@@ -90,17 +90,17 @@ final class ClusterSearch implements SeedPoll.Verdict {
   /** Clients can ask for more, but a node's other seeds may all be waiting to join, as it is. */
   @Override
   public boolean recognises(ClusterMap map) {
-    return listsSelf(map)
-        || (poll != null && poll.seedsIn(map.clusterId()).size() >= 2);
+    return listsSelf(map) || (poll != null && poll.seedsIn(map.clusterId()).size() >= 2);
   }
 
   @Override
   public @Nullable String objectionTo(ClusterMap map, List<Endpoint> others) {
-    List<String> unsure = others.stream().filter(seed -> mayBeInAnother(seed, map)).map(Endpoint::address).toList();
+    List<String> unsure =
+        others.stream().filter(seed -> mayBeInAnother(seed, map)).map(Endpoint::address).toList();
     return unsure.isEmpty() || listsSelf(map) || !name.allows(map, self)
         ? null
         : ("the seeds lead to the cluster %s, but it doesn't list %s, where another cluster answers or none."
-            + " Start what should run there, or leave only this node's cluster in its 'seeds'")
+                + " Start what should run there, or leave only this node's cluster in its 'seeds'")
             .formatted(map.clusterId(), String.join(", ", unsure));
   }
 

@@ -106,7 +106,11 @@ public final class Catalog {
     }
     if (2 * unnamed.size() >= OPENINGS_KEPT) {
       // Recent ones stay, since a crash may have beaten the saving of a name.
-      forget(openings.stream().filter(each -> unnamed.contains(each.opening())).findFirst().orElseThrow());
+      forget(
+          openings.stream()
+              .filter(each -> unnamed.contains(each.opening()))
+              .findFirst()
+              .orElseThrow());
     }
     unnamed.add(opening);
     openings.add(new Position(opening, sequence));

@@ -91,6 +91,7 @@ final class LongOutage {
       down.clear();
     } else {
       Folders.delete(victim.folder());
+      operator.noteLostDisk();
       if (blow != Blow.WIPE) {
         Folders.replace(victim.folder(), victim.file("sealed"));
       }
@@ -115,9 +116,7 @@ final class LongOutage {
    * for the operator. They also say that no write is lost, which the record must still show.
    */
   private void acceptLoss(Server victim, Server other) throws IOException, InterruptedException {
-    operator.awaitProblem(other + " restarted, and the only disk", () -> {});
-    String said =
-        cluster.admin("accept-loss", "--yes", "--force", victim.toString(), other.toString());
-    recorder.note(Note.Kind.INFO, "accept-loss said: " + said);
+    operator.awaitProblem(" restarted, and the only disk", () -> {});
+    operator.acceptLoss("--force " + victim + " " + other);
   }
 }

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** What an operator does: starts and stops processes, changes the membership, and waits. */
@@ -14,6 +16,9 @@ public final class Operator {
   private static final long HEALING_NANOS = 300_000_000_000L;
   private static final long PATIENCE_NANOS = 60_000_000_000L;
   private static final int QUIET_TRIES = 60;
+  private static final Pattern HARMLESS_LOSS =
+      Pattern.compile("this loses nothing: steadytail accept-loss ([^\"]+)");
+  private static final Pattern DISCARD = Pattern.compile("steadytail node discard ([^\"]+)");
 
   interface Step {
     void run() throws IOException, InterruptedException;
@@ -21,6 +26,8 @@ public final class Operator {
 
   private final LocalCluster cluster;
   private final Recorder recorder;
+  private boolean diskIsLost;
+  private boolean hasAcceptedLoss;
 
   public Operator(LocalCluster cluster, Recorder recorder) {
     this.cluster = cluster;
@@ -38,6 +45,36 @@ public final class Operator {
   void start(List<Server> servers) throws IOException {
     for (Server server : servers) {
       cluster.start(server);
+    }
+  }
+
+  /**
+   * Until the cluster is healthy again, a restart may make it ask for {@code accept-loss}. The
+   * guarantees say that this loses no write, which the record must still show.
+   */
+  void noteLostDisk() {
+    diskIsLost = true;
+  }
+
+  void vouchForRestarts() throws IOException, InterruptedException {
+    awaitProblem("this loses nothing", () -> {});
+    Thread.sleep(5_000); // Partitions come to ask at different moments.
+    takeAdviceOnLostDisk(problems());
+  }
+
+  void acceptLoss(String arguments) throws IOException, InterruptedException {
+    hasAcceptedLoss = true;
+    String said = cluster.admin(("accept-loss --yes " + arguments).split(" "));
+    recorder.note(Note.Kind.INFO, "accept-loss said: " + said);
+  }
+
+  private void takeAdviceOnLostDisk(String problems) throws IOException, InterruptedException {
+    Matcher loss = HARMLESS_LOSS.matcher(problems);
+    Matcher oldCopy = DISCARD.matcher(problems);
+    if (loss.find()) {
+      acceptLoss(loss.group(1));
+    } else if (hasAcceptedLoss && oldCopy.find()) {
+      recorder.note(Note.Kind.INFO, cluster.admin("node", "discard", "--yes", oldCopy.group(1)));
     }
   }
 
@@ -77,6 +114,7 @@ public final class Operator {
               "%d nodes healthy after %.1f s"
                   .formatted(serving.size(), (recorder.now() - start) / 1e9));
           cluster.publish();
+          diskIsLost = false;
           return;
         }
         last =
@@ -85,6 +123,9 @@ public final class Operator {
                 + status.path("movesLeft")
                 + " moves left, "
                 + status.path("problems");
+        if (diskIsLost) {
+          takeAdviceOnLostDisk(status.path("problems").toString());
+        }
       } catch (IOException e) {
         last = e.toString();
       }

@@ -90,8 +90,8 @@ record Recoveries(Outages outages) {
     operator.start(stopped);
     operator.awaitProblem("accept-loss", () -> {});
     Thread.sleep(5_000);
-    String said =
-        cluster.admin("accept-loss", "--yes", "--force", first.toString(), second.toString());
-    outages.recorder().note(Note.Kind.INFO, "accept-loss said: " + said);
+    operator.acceptLoss("--force " + first + " " + second);
+    // Other partitions have lost only one of the two.
+    operator.noteLostDisk();
   }
 }

@@ -50,6 +50,7 @@ record SecondBlows(Outages outages) {
     }
     stopped.awaitEnd();
     operator.stop(List.of(rolledBack), true);
+    operator.noteLostDisk();
     Folders.replace(rolledBack.folder(), rolledBack.file("tangled"));
     for (Server node : nodes) {
       if (node != second && !node.isRunning()) {

@@ -158,10 +158,13 @@ public final class SeedPoll {
 
   private @Nullable String objectionTo(ClusterMap map) {
     List<Seed> supporters = supporters(map);
-    return verdict.objectionTo(map, seeds.stream()
-        .filter(seed -> !supporters.contains(seed))
-        .filter(seed -> seed.map == null || !verdict.rulesOut(seed.map))
-        .map(seed -> seed.at).toList());
+    return verdict.objectionTo(
+        map,
+        seeds.stream()
+            .filter(seed -> !supporters.contains(seed))
+            .filter(seed -> seed.map == null || !verdict.rulesOut(seed.map))
+            .map(seed -> seed.at)
+            .toList());
   }
 
   private long support(ClusterMap map) {
@@ -171,7 +174,8 @@ public final class SeedPoll {
   private List<Seed> supporters(ClusterMap map) {
     List<String> listed = map.members().values().stream().map(Member::address).toList();
     return seeds.stream()
-        .filter(seed -> seed.isIn(map.clusterId()) || listed.contains(seed.at.address())).toList();
+        .filter(seed -> seed.isIn(map.clusterId()) || listed.contains(seed.at.address()))
+        .toList();
   }
 
   /** The newest map of each cluster that has answered. */
@@ -228,7 +232,7 @@ public final class SeedPoll {
     void ask() {
       if (map == null) {
         link.send(Follow.FROM_NOTHING);
-verdict.ask(link);
+        verdict.ask(link);
       }
     }
 

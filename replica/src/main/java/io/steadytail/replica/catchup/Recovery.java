@@ -353,8 +353,8 @@ record Recovery(Situation own) {
   }
 
   /**
-   * Another process may be a clone, whose original still votes by proxy. Only the third can then end
-   * that, by hearing of a new term.
+   * Another process may be a clone, whose original still votes by proxy. Only the third can then
+   * end that, by hearing of a new term.
    */
   private boolean holdsAnyProxy(Standing partner) {
     Long holder = own.proxyHolder();

@@ -37,7 +37,7 @@ record Situation(
     @Nullable Fence unconfirmed,
     long forcedMark,
     Participation participation,
-@Nullable Long proxyHolder,
+    @Nullable Long proxyHolder,
     Age age,
     boolean well,
     Members members,
@@ -81,7 +81,7 @@ record Situation(
         state.unconfirmed(),
         state.forcedMark(),
         state.participation(),
-state.proxyHolder(),
+        state.proxyHolder(),
         ageOf(partition),
         partition.shard.peers().ownFitness() == Fitness.WELL,
         new Members(

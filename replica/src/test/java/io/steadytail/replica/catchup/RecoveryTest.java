@@ -413,7 +413,8 @@ final class RecoveryTest {
                         v.age == Age.NEW
                             ? Participation.Vote.under(Fence.opening(TERM), out)
                             : null),
-                    null, bad && v.age == Age.FOUNDER ? Age.NEW : v.age,
+                    null,
+                    bad && v.age == Age.FOUNDER ? Age.NEW : v.age,
                     v.well,
                     new Members(v.known, v.canvassed, List.of()),
                     links,
@@ -465,7 +466,8 @@ final class RecoveryTest {
         true,
         null,
         0,
-        Participation.NONE, null,
+        Participation.NONE,
+        null,
         Age.NEW,
         true,
         sure,

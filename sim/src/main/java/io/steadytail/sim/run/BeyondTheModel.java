@@ -1,13 +1,9 @@
 package io.steadytail.sim.run;
 
-import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk;
-import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -31,7 +27,10 @@ final class BeyondTheModel {
         chaos.dice.millis(1000, 2000), () -> chaos.cluster.members().forEach(faults::damageKeys));
   }
 
-  /** While this node is down, one of the others is wiped and one put back to a snapshot, from before or after their seal. */
+  /**
+   * While this node is down, one of the others is wiped and one put back to a snapshot, from before
+   * or after their seal.
+   */
   private void leaveOutForSnapshot(SimNode third) {
     List<SimNode> pair = chaos.cluster.members().stream().filter(node -> node != third).toList();
     if (pair.size() != 2) {

@@ -39,7 +39,8 @@ class ForgetfulDiskTest {
   void anEmptyFolderDoesNotReviveARemovedPair(int seed, boolean losesShardsToo) {
     Datacentre centre = Datacentre.of(seed, 5, SMALL);
 
-    assertPairStaysOut(centre, losesShardsToo, losesShardsToo ? Machine::wipe : node -> node.controlDisk.wipe());
+    assertPairStaysOut(
+        centre, losesShardsToo, losesShardsToo ? Machine::wipe : node -> node.controlDisk.wipe());
   }
 
   @Test
@@ -56,7 +57,8 @@ class ForgetfulDiskTest {
     SimDisk.Snapshot control = bystander(centre).controlDisk.snapshot();
 
     assertPairStaysOut(
-        centre, true,
+        centre,
+        true,
         node -> {
           node.controlDisk.rollBack(control);
           node.shardDisk.wipe();
@@ -68,7 +70,8 @@ class ForgetfulDiskTest {
     Datacentre centre = Datacentre.of(1, 5, SMALL);
     SimDisk.Snapshot control = bystander(centre).controlDisk.snapshot();
     assertPairStaysOut(
-        centre, false,
+        centre,
+        false,
         node -> {
           node.controlDisk.rollBack(control);
           node.shardDisk.remove(SpareMap.FILE);
@@ -96,7 +99,8 @@ class ForgetfulDiskTest {
     SimDisk.Snapshot shard = bystander(centre).shardDisk.snapshot();
 
     assertPairStaysOut(
-        centre, true,
+        centre,
+        true,
         node -> {
           node.controlDisk.rollBack(control);
           node.shardDisk.rollBack(shard);
@@ -179,7 +183,8 @@ class ForgetfulDiskTest {
     assertThat(reader.isAnsweredWithin(Duration.ofSeconds(20))).isTrue();
   }
 
-  private static void assertPairStaysOut(Datacentre centre, boolean losesData, Consumer<Machine> forget) {
+  private static void assertPairStaysOut(
+      Datacentre centre, boolean losesData, Consumer<Machine> forget) {
     Reader reader = new Reader(centre);
     Machine forgetful = bystander(centre);
     List<Machine> members = centre.membersOf(0);

@@ -149,7 +149,11 @@ class ForkedMapTest {
       successor.start();
     } else {
       centre.command(admin -> admin.remove(List.of(standIn)));
-    centre.vouchForRestarts();
+      centre.vouchForRestarts();
+      centre.await(
+          status -> status.problems().toString().contains("node discard " + replaced.name));
+      centre.runFor(10);
+      centre.command(admin -> admin.discardSetAside(replaced.name));
     }
     centre.awaitBalanced();
     load.finish();

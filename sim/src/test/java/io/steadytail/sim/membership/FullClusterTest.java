@@ -18,7 +18,6 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimNetwork;
 import java.util.List;
@@ -171,7 +170,7 @@ class FullClusterTest {
     centre.runFor(30);
 
     int margin = centre.node(0).node.map().header().margin();
-assertThat(margin).as("settled").isEqualTo(MapHeader.SETTLED);
+    assertThat(margin).as("settled").isEqualTo(MapHeader.SETTLED);
   }
 
   @Test

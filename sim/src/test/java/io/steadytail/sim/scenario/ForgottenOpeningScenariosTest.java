@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.replica.ShardStatus.Behind;
 import io.steadytail.replica.peer.Body;
-import io.steadytail.testkit.KnownBug;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Until it has caught up, a store remembers every life in which it was listed (R4). */

@@ -1,6 +1,5 @@
 package io.steadytail.sim.scenario;
 
-import io.steadytail.replica.ShardStatus.Stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
@@ -12,6 +11,7 @@ import io.steadytail.protocol.map.Placement.Phase;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;

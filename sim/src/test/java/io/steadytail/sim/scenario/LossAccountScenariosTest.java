@@ -1,11 +1,11 @@
 package io.steadytail.sim.scenario;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk.Snapshot;
+import java.util.List;
 
 /** What the seeds go by when they judge that a lost disk has been made good. */
 class LossAccountScenariosTest extends Scene {

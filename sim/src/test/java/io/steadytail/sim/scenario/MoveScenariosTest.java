@@ -201,6 +201,12 @@ class MoveScenariosTest extends Scene {
     List.of(a, c).forEach(SimNode::start);
     pledges.lift();
     vouchForRestartsBeside(c, a);
+    await(cluster.operator()::isIdle);
+    pass(1000);
+    if (!a.isWhole()) {
+      // The placement changed just as the order was made up, so it left the partition out.
+      vouchForRestartsBeside(c, a);
+    }
 
     assertThat(read(a, n, KEY)).isEqualTo(value);
   }

@@ -105,9 +105,8 @@ abstract class Scene {
   }
 
   /**
-   * A node that restarts may be a snapshot, if its partner's disk is lost.
-   * So it must wait for an operator, and name just these disks. This gives the operator's word,
-   * which excuses no loss.
+   * A node that restarts may be a snapshot, if its partner's disk is lost. So it must wait for an
+   * operator, and name just these disks. This gives the operator's word, which excuses no loss.
    */
   void assertWaitsAndVouchFor(SimNode restarted, SimNode... lost) {
     List<SimNode> named = Stream.concat(Stream.of(restarted), Stream.of(lost)).toList();
@@ -128,7 +127,9 @@ abstract class Scene {
   /** The same for members that restart beside one lost disk. None of them may count as bad. */
   void vouchForRestartsBeside(SimNode lost, SimNode... restarted) {
     await(() -> Arrays.stream(restarted).allMatch(SimNode::hasStarted) && lost.hasStarted());
-    assertWaitsAndVouchFor(restarted[0], Stream.concat(Stream.of(lost), Arrays.stream(restarted).skip(1)).toArray(SimNode[]::new));
+    assertWaitsAndVouchFor(
+        restarted[0],
+        Stream.concat(Stream.of(lost), Arrays.stream(restarted).skip(1)).toArray(SimNode[]::new));
     for (SimNode node : restarted) {
       assertThat(node.behind()).as("the copy of %s", node).noneMatch(ShardStatus.Behind::knownBad);
     }

@@ -1,7 +1,5 @@
 package io.steadytail.sim.scenario;
 
-import io.steadytail.testkit.SimDisk.Snapshot;
-import io.steadytail.testkit.SimDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
@@ -13,6 +11,8 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.SimDisk;
+import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,7 +168,8 @@ class SlowDiskScenariosTest extends Scene {
   @Scenario
   void aCloneOfTheHolderTakesNoWriteWhileTheOriginalReadsByProxy() {
     SimClient reader = readByProxy();
-    Gate apart = stop(message -> !(message instanceof Request || message instanceof Reply)).across(a);
+    Gate apart =
+        stop(message -> !(message instanceof Request || message instanceof Reply)).across(a);
     List<Snapshot> disks = c.disks().stream().map(SimDisk::snapshot).toList();
     c.freezeAsTwin();
     cluster.allowForks();
@@ -181,7 +182,8 @@ class SlowDiskScenariosTest extends Scene {
     client = newClient();
     Operation write = finish(client.put(KEY, 20, Expiry.NEVER, Duration.ofSeconds(2), NOTHING));
 
-    Gate deaf = stop(message -> !(message instanceof Request || message instanceof Reply)).across(c);
+    Gate deaf =
+        stop(message -> !(message instanceof Request || message instanceof Reply)).across(c);
     stop(Request.class).from(reader).to(b);
     c.thawTwin();
     reader.loop().resume();
