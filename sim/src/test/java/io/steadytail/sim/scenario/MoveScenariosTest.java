@@ -8,6 +8,8 @@ import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.map.Placement.Phase;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.LossOrder;
+import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
@@ -15,7 +17,9 @@ import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Changes of membership (R6). C leaves, and the newcomer N takes its place. */
@@ -200,13 +204,16 @@ class MoveScenariosTest extends Scene {
     dataOf(c).wipeAllBut(SpareMap.FILE);
     List.of(a, c).forEach(SimNode::start);
     pledges.lift();
-    vouchForRestartsBeside(c, a);
-    await(cluster.operator()::isIdle);
-    pass(1000);
-    if (!a.isWhole()) {
-      // The placement changed just as the order was made up, so it left the partition out.
-      vouchForRestartsBeside(c, a);
-    }
+    await(
+        () ->
+            Stream.of(a, c)
+                .allMatch(
+                    node ->
+                        node.behind().stream()
+                            .anyMatch(copy -> copy.stage() == Stage.WAITING_FOR_OPERATOR)));
+    // A restarted beside a lost disk. The whole command would take long enough for a dispute.
+    var order = new LossOrder(1, Set.of(a.id(), c.id()), Map.of(0, List.of()));
+    cluster.members().forEach(node -> node.tellReplicas(replicas -> replicas.acceptLoss(order)));
 
     assertThat(read(a, n, KEY)).isEqualTo(value);
   }
