@@ -144,7 +144,7 @@ class RestartIT {
     Shell.eventually(
         () -> {
           cluster.run("accept-loss", "--yes", "node-0", "node-1", "node-2");
-          cluster.run("status").succeeded();
+          return cluster.run("status").succeeded();
         });
     cluster.awaitHealthy();
   }

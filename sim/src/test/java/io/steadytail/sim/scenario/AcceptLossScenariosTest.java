@@ -491,16 +491,7 @@ class AcceptLossScenariosTest extends Scene {
   private void loseAllWhileCIsDown(SimNode n) {
     List.of(a, b, c, n).forEach(SimNode::crash);
     // With no disk that remembers the members, they would wait for C.
-    Snapshot damaged = dataOf(a).snapshot();
-    damaged
-        .files()
-        .forEach(
-            (name, bytes) -> {
-              String text = new String(bytes, StandardCharsets.ISO_8859_1);
-              for (int at = text.indexOf(KEY); at >= 0; at = text.indexOf(KEY, at + 1)) {
-                dataOf(a).flipBit(name, 8L * at);
-              }
-            });
+    SavedStates.keepAndDamage(this, a, KEY);
     a.start();
     List.of(b, n).forEach(this::emptyData);
     awaitOperator(a, b, n);

@@ -66,6 +66,12 @@ final class SavedStates {
     damage(scene, node, key);
   }
 
+  /** The state is first saved again, so that it shares no sector or block with the key. */
+  static void keepAndDamage(Scene scene, SimNode node, String key) {
+    edit(scene, node, saved -> saved);
+    damage(scene, node, key);
+  }
+
   /** Damage that takes every record of one key. */
   static void damage(Scene scene, SimNode node, String key) {
     SimDisk disk = scene.dataOf(node);
