@@ -137,7 +137,7 @@ class RestartIT {
   }
 
   /** Beside node 0's lost disk, a node that has restarted could be a snapshot. */
-  private void startAllAndVouchForRestarts() {
+  private void startAllAndVouchForRestarts() throws Exception {
     assertThat(cluster.run("up", "--port", cluster.port).failed())
         .contains("restarted, and the only disk", "this loses nothing");
     // A command covers only the partitions that have come to ask for it.

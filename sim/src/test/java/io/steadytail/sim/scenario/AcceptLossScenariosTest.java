@@ -495,6 +495,8 @@ class AcceptLossScenariosTest extends Scene {
     a.start();
     List.of(b, n).forEach(this::emptyData);
     awaitOperator(a, b, n);
+    // The command leaves a partition out if a second node seems silent.
+    awaitStatus(now -> now.nodes().stream().filter(node -> node.serving()).count() == 3);
     cluster.history().excuseLoss(KEY);
     cluster.operator().acceptLoss(List.of(a, b, n));
     awaitWhole(a, b, n);
