@@ -186,7 +186,7 @@ public final class Loss {
   private boolean isOnlyInDoubt(int partition) {
     return members(partition).stream()
             .filter(node -> census.isSoundButWaits(node, partition))
-            .map(copies::get)
+            .map(node -> copies.get(node))
             .filter(answer -> answer != null && !givenUpBy(answer).contains(partition))
             .count()
         == 2;
