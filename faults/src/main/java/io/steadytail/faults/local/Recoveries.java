@@ -65,7 +65,6 @@ record Recoveries(Outages outages) {
    */
   void acceptLoss(Load load) throws IOException, InterruptedException {
     Operator operator = outages.operator();
-    LocalCluster cluster = outages.cluster();
     List<Server> nodes = outages.shuffled();
     Server first = nodes.getFirst();
     Server second = nodes.stream().filter(n -> n.zone() != first.zone()).findFirst().orElseThrow();
