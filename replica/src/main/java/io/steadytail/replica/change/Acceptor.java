@@ -31,6 +31,7 @@ final class Acceptor {
 
   final Partition partition;
   final Promises promises = new Promises();
+  final RightOfWay rightOfWay;
 
   /** The keys of the pins and traces that are acknowledged, but not yet durable. */
   final Deque<byte[]> unsynced = new ArrayDeque<>();
@@ -38,8 +39,9 @@ final class Acceptor {
   private final Store store;
   private final HeldRecords records;
 
-  Acceptor(Partition partition) {
+  Acceptor(Partition partition, RightOfWay.RoundTime roundTime) {
     this.partition = partition;
+    this.rightOfWay = new RightOfWay(partition, promises, roundTime);
     this.store = partition.shard.store();
     this.records = partition.records;
     partition.ingest.watchExpiries(promises::noteExpiry);
@@ -206,6 +208,7 @@ final class Acceptor {
   }
 
   private void commit(Body.Commit commit, Consumer<Body.Answer> answer) {
+    rightOfWay.onCommit(commit.copy());
     var source = new ItemSource.Commit(commit.era(), commit.fence());
     acknowledge(
         partition.ingest.take(checked(commit.copy()), source, Work.FOREGROUND), () -> null, answer);

@@ -32,7 +32,8 @@ final class Promises {
     /** The item's version. Null if an earlier write may have been on its way to the disk. */
     @Nullable Version shown;
 
-    private final long madeNanos;
+    final long madeNanos;
+    boolean committed;
 
     Promise(long number, long madeNanos) {
       this.number = number;
@@ -66,9 +67,12 @@ final class Promises {
     highest = Math.max(highest, number);
   }
 
-  /** A number above all that were seen, which no other member picks. */
-  long nextNumber(int place) {
-    highest = (highest / 3 + 1) * 3 + place;
+  /**
+   * A number above all that were seen, which no other member picks. Of those who prepare at the same
+   * moment, the one that has lost the most turns wins.
+   */
+  long nextNumber(int place, int lostTurns) {
+    highest = (highest / 3 + 1 + lostTurns) * 3 + place;
     return highest;
   }
 

@@ -133,10 +133,12 @@ final class Proposer {
   }
 
   private void onTurn() {
-    if (hasWork() && (turnIsForScripts || !hasScripts())) {
-      prepare();
-    } else {
+    if (!hasWork() || (!turnIsForScripts && hasScripts())) {
       next();
+    } else if (retries.yields(own.rightOfWay, key, () -> nextWithRoomFor(bookedBytes))) {
+      endTurn();
+    } else {
+      prepare();
     }
   }
 
@@ -188,7 +190,8 @@ final class Proposer {
       knownExpiry = held.version();
     }
     own.promises.see(Ballot.of(partition.records.newestRank(key)).number());
-    Ballot ballot = own.reign().withNumber(own.promises.nextNumber(partition.place()));
+    long number = own.promises.nextNumber(partition.place(), retries.onPrepare());
+    Ballot ballot = own.reign().withNumber(number);
     List<Waiting> batch = batch(held);
     var opening = new Planner.Opening(key, ballot, partition.time.agreedMillis(), knownExpiry);
     boolean forUnread = batch.stream().anyMatch(waiting -> waiting.request.isUnread());
@@ -413,7 +416,9 @@ final class Proposer {
             },
             failed -> {
               boolean cutIn = step instanceof Body.Accept && failed.highestBid() > ballot.number();
-              backOff(failed.highestBid() > 0, cutIn ? lane.stepNanos() : 0);
+              // A new fence or epoch outbids all rounds, and no other replica would do better.
+              boolean outbid = failed.highestBid() > 0 || !ballot.withNumber(0).equals(own.reign());
+              backOff(outbid, cutIn ? failed.highestBid() : 0);
             });
     poll.send();
   }
@@ -435,12 +440,12 @@ final class Proposer {
     return !shutOut.isEmpty();
   }
 
-  private void backOff(boolean outbid, long rivalStepNanos) {
+  private void backOff(boolean outbid, long cutInBy) {
     endTurn();
     if (!outbid) {
       sendBack(queue);
     }
     shard.counters().add(Event.ROUNDS_FAILED, 1);
-    shard.loop().schedule(retries.onFailure(outbid, rivalStepNanos), this::next);
+    shard.loop().schedule(retries.onFailure(outbid, cutInBy), this::next);
   }
 }

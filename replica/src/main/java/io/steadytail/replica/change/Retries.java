@@ -17,15 +17,14 @@ final class Retries {
 
   private static final int MOST_DOUBLINGS = 9;
 
-  /** Pin, proposal and commit. */
-  private static final int SYNCED_STEPS = 3;
-
   private static final int DUELS_BEFORE_GIVING_WAY = 3;
 
   private final ShardContext shard;
   private final long retryNanos;
   private int failures;
   private boolean outbid;
+  private long cutInBy;
+  private boolean hasYielded;
 
   Retries(ShardContext shard) {
     this.shard = shard;
@@ -48,15 +47,29 @@ final class Retries {
   /**
    * Returns how long to back off.
    *
-   * @param rivalStepNanos what a step takes, if a rival cut in after this round's prepare, or zero.
-   *     The rival's round is then under way, and a new prepare would void it in turn
+   * @param rival the ballot number of one that cut in after this round's prepare, or zero
    */
-  long onFailure(boolean wasOutbid, long rivalStepNanos) {
+  long onFailure(boolean wasOutbid, long rival) {
     long nanos = doubled(retryNanos / RETRY_PER_BACK_OFF);
-    long rivalNanos = Math.min(SYNCED_STEPS * rivalStepNanos, retryNanos);
     failures++;
     outbid = wasOutbid;
-    return rivalNanos + nanos / 2 + shard.loop().random().nextLong(nanos + rivalNanos / 2);
+    cutInBy = rival;
+    return nanos / 2 + shard.loop().random().nextLong(nanos);
+  }
+
+  /** A round waits for only one of a rival's, or a busy rival would keep it out. */
+  boolean yields(RightOfWay rightOfWay, byte[] key, Runnable goOn) {
+    boolean yields = !hasYielded && rightOfWay.yields(key, cutInBy, goOn);
+    hasYielded |= yields;
+    return yields;
+  }
+
+  /** Returns how many turns the round that begins has lost. */
+  int onPrepare() {
+    int lostTurns = failures + (hasYielded ? 1 : 0);
+    hasYielded = false;
+    cutInBy = 0;
+    return lostTurns;
   }
 
   boolean hasFailed() {

@@ -31,6 +31,7 @@ public final class Rounds {
   private final ShardContext shard;
   private final Int2ObjectHashMap<Chamber> chambers = new Int2ObjectHashMap<>();
   private final Lanes lanes;
+  private final RightOfWay.RoundTime roundTime = new RightOfWay.RoundTime();
   private final Long2ObjectHashMap<Waiting> byTicket = new Long2ObjectHashMap<>();
   private long lastTicket;
   private long waitingBytes;
@@ -43,7 +44,7 @@ public final class Rounds {
     long lookedNanos;
 
     Chamber(Partition partition) {
-      acceptor = new Acceptor(partition);
+      acceptor = new Acceptor(partition, roundTime);
       lookedNanos = partition.shard.now();
     }
 
