@@ -11,7 +11,6 @@ import io.steadytail.client.tally.Votes;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.KeptAnswers;
-import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Pending.Stage;
@@ -34,6 +33,9 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
 
   /** The confirmation itself, and up to three steps and their votes. */
   private static final int STEPS_ONCE_CONFIRMED = 7;
+
+  /** The confirmation and its answer, the proposal and the commit. */
+  private static final int ROUND_TRIPS_ONCE_CONFIRMED = 3;
 
   private static final int BULKY_BYTES = 64 << 10;
   private static final String CROWDED =
@@ -103,7 +105,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
       fail(Failure.REFUSED, CROWDED);
       return;
     }
-    if (request.isUnread() && proposer != null && proposer.declined != null) {
+    if (request.isUnread() && proposer != null && hasSentItBack(seats, proposer)) {
       note = null;
       sentBackBy = proposer.index;
       succeed(Optional.empty());
@@ -121,6 +123,13 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
       }
     }
     seats.probeSilent(request.key(), now);
+  }
+
+  /** One that has no vote says nothing of the key, so the other two may still take it unread. */
+  private static boolean hasSentItBack(Seats seats, Seat seat) {
+    return seat.declined == Reply.Reason.CATCHING_UP || seat.declined == Reply.Reason.NOT_VOTER
+        ? seats.where(each -> each.declined != null) != seat.bit()
+        : seat.declined != null;
   }
 
   /** Returns whether that replica should keep the request. */
@@ -167,13 +176,18 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
       fail(Failure.REFUSED, hasQueued ? CROWDED : "the deadline passed before its round began");
     } else if (!isAwaited()) {
       goOnWithoutThoseWhoLeft(seat, now);
-    } else if (confirmed != null || hasTimeFor(STEPS_ONCE_CONFIRMED, now)) {
+    } else if (confirmed != null || hasTimeFor(stepsOnceConfirmed(seat, now), now)) {
       request = request.withMark(asked.mark(), asked.era());
       confirmed = asked;
       confirmedNanos = now;
       listener.onConfirming(asked.value());
       seat.peer.confirm(asked.ticket(), asked.question());
     }
+  }
+
+  /** A reply's time is one wait in a queue if one stands, and otherwise a whole round trip. */
+  private static int stepsOnceConfirmed(Seat seat, long now) {
+    return seat.route().requests.areLimited(now) ? STEPS_ONCE_CONFIRMED : ROUND_TRIPS_ONCE_CONFIRMED;
   }
 
   /**
@@ -237,7 +251,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
     int size = seats.all.length;
     Seat fallback = null;
     for (int step = 0; step < size; step++) {
-      int first = proposer == null ? firstSeat(size) : proposer.index + 1;
+      int first = proposer == null ? firstSeat(seats) : proposer.index + 1;
       Seat seat = seats.all[(first + step) % size];
       if (seat.isFree(now) && isFit(seats, seat, now)) {
         return seat;
@@ -253,8 +267,8 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
     return this;
   }
 
-  private int firstSeat(int size) {
-    return sentBackBy < 0 ? Placement.firstToRead(slot, size) : sentBackBy;
+  private int firstSeat(Seats seats) {
+    return sentBackBy < 0 ? seats.route.firstToPropose(slot) : sentBackBy;
   }
 
   /** A read would pass over a replica that is a millisecond late. */

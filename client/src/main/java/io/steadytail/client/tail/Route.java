@@ -78,17 +78,25 @@ public final class Route {
    * coordinator that knows its zone goes on to the first voter there.
    */
   int firstToRead(int slot) {
+    return firstAmong(nearPlaces, slot);
+  }
+
+  /** The same for all coordinators, and through any move but that voter's own. */
+  public int firstToPropose(int slot) {
+    return firstAmong(0, slot);
+  }
+
+  private int firstAmong(int places, int slot) {
     int place = Placement.firstToRead(slot, PLACES);
-    for (int step = 1; step < PLACES && !isReadFrom(place); step++) {
+    for (int step = 1; step < PLACES && !isAmong(places, place); step++) {
       place = (place + stride(slot, PLACES)) % PLACES;
     }
     return voterAt(place);
   }
 
-  private boolean isReadFrom(int place) {
-    return nearPlaces == 0
-        ? voterAt(place) != ReplicaChoice.NONE
-        : (nearPlaces & (1 << place)) != 0;
+  /** No places stand for those of all voters. */
+  private boolean isAmong(int places, int place) {
+    return places == 0 ? voterAt(place) != ReplicaChoice.NONE : (places & (1 << place)) != 0;
   }
 
   private int voterAt(int place) {

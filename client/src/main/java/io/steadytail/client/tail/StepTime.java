@@ -15,6 +15,9 @@ final class StepTime {
   private long spanStartNanos;
   private long recordedNanos;
   private long latestNanos;
+  private long sampledNanos;
+  private long sampleNanos = NONE;
+  private long earlierSampleNanos = NONE;
   private long slowestNanos;
   private long quickestNanos = NONE;
   private long earlierSlowestNanos;
@@ -30,15 +33,23 @@ final class StepTime {
       quickestNanos = NONE;
       spanStartNanos = now;
     }
+    if (sampleNanos == NONE || now - tookNanos - sampledNanos >= 0) {
+      earlierSampleNanos = sampleNanos;
+      sampleNanos = lastingNanos;
+      sampledNanos = now;
+    }
     latestNanos = lastingNanos;
     slowestNanos = Math.max(slowestNanos, lastingNanos);
     quickestNanos = Math.min(quickestNanos, tookNanos);
     recordedNanos = now;
   }
 
-  /** What a step takes if nothing changes. */
+  /**
+   * What a step takes if nothing changes. One stall holds up all that are in flight, so a delay
+   * counts only once a request that was sent after it has met it too.
+   */
   long likelyNanos(long now) {
-    return isForgotten(now) ? 0 : latestNanos;
+    return isForgotten(now) ? 0 : Math.min(latestNanos, earlierSampleNanos);
   }
 
   /** What it takes if the replies vary {@code swing} times as far again. */
