@@ -154,7 +154,7 @@ public final class Peer {
 
   public void release(Request.Release release) {
     releases.add(release);
-    releases.send(link, nextId());
+    releases.send(link);
   }
 
   /** Runs a release if the call is declined, stays unanswered, or is lost with the link. */
@@ -197,7 +197,7 @@ public final class Peer {
   private void hear(Reply reply, long now) {
     condition.heard(now);
     releases.hear(reply);
-    releases.send(link, nextId());
+    releases.send(link);
     if (reply instanceof Reply.Pending note) {
       hearPending(note, now);
       return;
@@ -213,6 +213,7 @@ public final class Peer {
     }
     call.tookNanos = now - call.sentNanos;
     condition.answered(call, reply, now);
+    releases.onAnswered(call);
     if (call.kind != Kind.UNTIMED) {
       time(call, reply, now);
     } else if (call.store && reply instanceof Reply.Stored) {
@@ -292,7 +293,7 @@ public final class Peer {
     @Override
     public void onUp(Link up) {
       down = false;
-      releases.send(up, nextId());
+      releases.send(up);
     }
 
     @Override

@@ -13,7 +13,8 @@ import java.util.Map;
  * Gets releases to one shard, though its link may be down, full or about to break. One that is lost
  * can hold up a key's conditional writes for as long as a node is away.
  *
- * <p>A release has no reply, so the reply to any later call stands for one.
+ * <p>A release has no reply, and a datagram may pass it on a stream that has broken. So it is kept
+ * until a call is answered that was made so much later that the link would have noticed.
  */
 final class Releases {
   /** The oldest matter most: no reservation is made on a link that takes nothing. */
@@ -22,7 +23,10 @@ final class Releases {
   /** Longer than a queue usually holds a store, since in an overload each message counts. */
   private static final long STORE_LOST_NANOS = 2_000_000_000L;
 
-  private record Sent(long nextCall, Release release) {}
+  /** A link that has sent something finds out within two seconds that its stream has broken. */
+  private static final long BREAK_NOTICED_NANOS = 5_000_000_000L;
+
+  private record Sent(long nanos, Release release) {}
 
   private record Watch(Loop.Timer timer, Runnable release) {}
 
@@ -43,11 +47,11 @@ final class Releases {
     }
   }
 
-  void send(Link link, long nextCall) {
+  void send(Link link) {
     while (!unsent.isEmpty() && link.send(unsent.getFirst())) {
       Release release = unsent.removeFirst();
       if (unconfirmed.size() < MOST) {
-        unconfirmed.addLast(new Sent(nextCall, release));
+        unconfirmed.addLast(new Sent(loop.nowNanos(), release));
       }
     }
   }
@@ -58,10 +62,14 @@ final class Releases {
     }
   }
 
-  void hear(Reply reply) {
-    while (!unconfirmed.isEmpty() && reply.id() - unconfirmed.getFirst().nextCall() >= 0) {
+  void onAnswered(Call call) {
+    while (!unconfirmed.isEmpty()
+        && call.sentNanos - unconfirmed.getFirst().nanos() >= BREAK_NOTICED_NANOS) {
       unconfirmed.removeFirst();
     }
+  }
+
+  void hear(Reply reply) {
     if (!stores.isEmpty()) {
       end(reply.id(), !(reply instanceof Reply.Declined));
     }

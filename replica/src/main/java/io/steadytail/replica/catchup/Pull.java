@@ -508,6 +508,7 @@ final class Pull {
             partition.state.advanceCursor(source, next, page.standing());
             if (page.listing().last()) {
               partition.reservations.narrowTo(page.listing().stranded(), page.standing());
+              partition.reservations.releaseAt(source, page.listing().stranded());
             }
           }
           if (page.listing().last()) {

@@ -4,7 +4,9 @@ import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.partition.ReservedVersions.Reserved;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.KeyFilter;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
@@ -285,6 +287,16 @@ public final class Reservations {
     }
   }
 
+  /** Passes on the releases that a peer's list shows it to have missed. */
+  public void releaseAt(int node, Stranded ofPeer) {
+    for (Stranded.Write write : ofPeer.writes()) {
+      Peer peer = hasEnded(write) ? partition.peer(node) : null;
+      if (peer != null) {
+        peer.tell(new Request.Release(write.key(), write.version().writer()));
+      }
+    }
+  }
+
   /**
    * Catch-up starts over, which is as good as a start. A node that was cut off would otherwise keep
    * one for each write that it missed. A founder alone may go on without a new fence.
@@ -326,12 +338,12 @@ public final class Reservations {
   }
 
   private void strandUnlessEnded(Stranded listed) {
-    List<Stranded.Write> left =
-        listed.writes().stream()
-            .filter(
-                each -> !(each.soleWriter() && ended.contains(each.key(), each.version().writer())))
-            .toList();
+    List<Stranded.Write> left = listed.writes().stream().filter(each -> !hasEnded(each)).toList();
     stranded.addAll(new Stranded(left, listed.rest(), listed.restKeys()), partition.shard.now());
+  }
+
+  private boolean hasEnded(Stranded.Write write) {
+    return write.soleWriter() && ended.contains(write.key(), write.version().writer());
   }
 
   private Stranded stranded(int mostBytes) {

@@ -10,7 +10,6 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -260,9 +259,27 @@ class LaterWriteScenariosTest extends Scene {
     assertTakeIsSaved();
   }
 
-  /** An open bug: C has copied the reservation, and B does not pass the release on. */
+  /** A datagram may pass a release that is stuck on its stream. */
   @Scenario
-  void norOneWhoseReleaseReachesOnlyTheReplicaThatReservedIt() throws Exception {
+  void norOneWhoseReleaseIsLostThoughLaterCallsAreAnswered() {
+    SimClient refused = blindTo(a, Duration.ZERO);
+    Gate toC = stop(Gate.RESERVATIONS).from(refused).to(c);
+    Gate releases = stop(Request.Release.class).from(refused);
+    assertRefused(finish(refused.put(KEY, 20, Expiry.NEVER, A_LITTLE, NOTHING)));
+    releases.awaitCatch();
+    toC.lift();
+    saved(refused.get(KEY, true, PATIENT, NOTHING));
+    sealOutA();
+    releases.lift();
+    cluster.network().reset(refused.toString());
+    pass(2000);
+
+    assertTakeIsSaved();
+  }
+
+  /** C has copied the reservation. */
+  @Scenario
+  void norOneWhoseReleaseReachesOnlyTheReplicaThatReservedIt() {
     SimClient refused = blindTo(a, Duration.ZERO);
     stop(Request.class).from(refused).to(c);
     Gate releases = stop(Request.Release.class).to(b);
@@ -271,8 +288,18 @@ class LaterWriteScenariosTest extends Scene {
     releases.awaitCatch().deliver();
     pass(10_000);
 
-    Operation take = take(blindTo(a, Duration.ZERO));
-    KnownBug.expectFailure("may yet take effect", () -> saved(take));
+    assertTakeIsSaved();
+  }
+
+  @Scenario
+  void norOneWhoseReleaseReachesOnlyItsPartner() {
+    SimClient refused = blindTo(a, Duration.ZERO);
+    stop(Gate.RESERVATIONS).from(refused).to(c);
+    stop(Request.Release.class).from(refused).to(b);
+    assertRefused(finish(refused.put(KEY, 20, Expiry.NEVER, A_LITTLE, NOTHING)));
+    sealOutA();
+
+    assertTakeIsSaved();
   }
 
   @Scenario
