@@ -45,11 +45,12 @@ final class StepTime {
   }
 
   /**
-   * What a step takes if nothing changes. One stall holds up all that are in flight, so a delay
-   * counts only once a request that was sent after it has met it too.
+   * What a step takes if nothing changes. One stall holds up all that are in flight. So unless a
+   * queue stands, a delay counts only once a request that was sent after it has met it too.
    */
-  long likelyNanos(long now) {
-    return isForgotten(now) ? 0 : Math.min(latestNanos, earlierSampleNanos);
+  long likelyNanos(boolean queueStands, long now) {
+    long nanos = queueStands ? latestNanos : Math.min(latestNanos, earlierSampleNanos);
+    return isForgotten(now) ? 0 : nanos;
   }
 
   /** What it takes if the replies vary {@code swing} times as far again. */

@@ -154,7 +154,7 @@ final class Window {
     if (open == 0) {
       return 0; // Only a request can tell whether the queue is still there.
     }
-    long likelyNanos = step.likelyNanos(now);
+    long likelyNanos = step.likelyNanos(isLimited(now), now);
     long worstNanos = step.worstNanos(swing(now), now);
     if (steps > 1 && !isLimited(now)) {
       worstNanos = likelyNanos + likelyNanos / 8;

@@ -25,6 +25,11 @@ final class Retries {
   private boolean outbid;
   private long cutInBy;
   private boolean hasYielded;
+  private long preparedNanos;
+  private long voidedNanos;
+
+  /** The shorter of the last two rounds that a rival voided. A duel has no commits to time. */
+  private long duelNanos;
 
   Retries(ShardContext shard) {
     this.shard = shard;
@@ -42,6 +47,8 @@ final class Retries {
 
   void onSuccess() {
     failures = 0;
+    voidedNanos = 0;
+    duelNanos = 0;
   }
 
   /**
@@ -54,12 +61,17 @@ final class Retries {
     failures++;
     outbid = wasOutbid;
     cutInBy = rival;
+    if (rival != 0) {
+      long tookNanos = shard.now() - preparedNanos;
+      duelNanos = Math.min(voidedNanos, tookNanos);
+      voidedNanos = tookNanos;
+    }
     return nanos / 2 + shard.loop().random().nextLong(nanos);
   }
 
   /** A round waits for only one of a rival's, or a busy rival would keep it out. */
   boolean yields(RightOfWay rightOfWay, byte[] key, Runnable goOn) {
-    boolean yields = !hasYielded && rightOfWay.yields(key, cutInBy, goOn);
+    boolean yields = !hasYielded && rightOfWay.yields(key, cutInBy, duelNanos, goOn);
     hasYielded |= yields;
     return yields;
   }
@@ -69,6 +81,7 @@ final class Retries {
     int lostTurns = failures + (hasYielded ? 1 : 0);
     hasYielded = false;
     cutInBy = 0;
+    preparedNanos = shard.now();
     return lostTurns;
   }
 

@@ -75,10 +75,11 @@ final class RightOfWay {
    *
    * @param cutInBy the ballot number that has just voided this replica's round, or zero. Only the
    *     third replica may have heard its prepare
+   * @param leastNanos what a round is known to take, whatever the last commits took
    */
-  boolean yields(byte[] key, long cutInBy, Runnable goOn) {
+  boolean yields(byte[] key, long cutInBy, long leastNanos, Runnable goOn) {
     Promises.Promise promise = promises.of(key);
-    long nanos = OVERDUE_ROUNDS * usual.nanos;
+    long nanos = OVERDUE_ROUNDS * Math.max(usual.nanos, leastNanos);
     nanos = Math.min(nanos, partition.shard.settings().retryInterval().toNanos());
     if (promise != null && promise.number >= cutInBy) {
       nanos = isOfARivalAtWork(promise) ? promise.madeNanos + nanos - partition.shard.now() : 0;

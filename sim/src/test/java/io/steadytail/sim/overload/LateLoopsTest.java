@@ -11,7 +11,6 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.Weather;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,9 +100,9 @@ class LateLoopsTest {
     assertThat(failures(puts)).as("failed puts").isZero();
   }
 
-  /** An open bug: one late reply is taken for the time of each step that is to come. */
+  /** One late reply is not the time of each step that is to come. */
   @Test
-  void aSurvivorsHiccupGetsNoIncrementRefused() throws Exception {
+  void aSurvivorsHiccupGetsNoIncrementRefused() {
     List<Command> add = List.of(new Command.Add(1));
     assertThat(
             throughAHiccup(
@@ -113,10 +112,8 @@ class LateLoopsTest {
 
     var calls = throughAHiccup((client, key) -> client.change(key, add, TIMEOUT, NOTHING));
     assertThat(calls).noneMatch(call -> call.result() == Result.UNCERTAIN);
-    long failed = failures(calls);
 
-    KnownBug.expectFailure(
-        "failed increments", () -> assertThat(failed).as("failed increments").isZero());
+    assertThat(failures(calls)).as("failed increments").isZero();
   }
 
   /** See journal/bugs/awaited-catch-up-is-paced.md. */
