@@ -187,7 +187,9 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
 
   /** A reply's time is one wait in a queue if one stands, and otherwise a whole round trip. */
   private static int stepsOnceConfirmed(Seat seat, long now) {
-    return seat.route().requests.areLimited(now) ? STEPS_ONCE_CONFIRMED : ROUND_TRIPS_ONCE_CONFIRMED;
+    return seat.route().requests.areLimited(now)
+        ? STEPS_ONCE_CONFIRMED
+        : ROUND_TRIPS_ONCE_CONFIRMED;
   }
 
   /**

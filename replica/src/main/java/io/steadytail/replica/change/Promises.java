@@ -68,8 +68,8 @@ final class Promises {
   }
 
   /**
-   * A number above all that were seen, which no other member picks. Of those who prepare at the same
-   * moment, the one that has lost the most turns wins.
+   * A number above all that were seen, which no other member picks. Of those who prepare at the
+   * same moment, the one that has lost the most turns wins.
    */
   long nextNumber(int place, int lostTurns) {
     highest = (highest / 3 + 1 + lostTurns) * 3 + place;

@@ -1,8 +1,8 @@
 package io.steadytail.replica.change;
 
+import io.steadytail.core.Item;
 import io.steadytail.core.Loop;
 import io.steadytail.replica.partition.Partition;
-import io.steadytail.core.Item;
 import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.KeyCopy;
 import java.nio.ByteBuffer;

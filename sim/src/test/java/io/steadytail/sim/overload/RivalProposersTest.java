@@ -76,7 +76,8 @@ class RivalProposersTest {
               if (message instanceof Request.Read read) {
                 reads.add(read.want());
               }
-              return !(message instanceof PeerMessage.Exchange && from.host().equals(behind.name()));
+              return !(message instanceof PeerMessage.Exchange
+                  && from.host().equals(behind.name()));
             });
     behind.crash();
     behind.start();
@@ -101,7 +102,9 @@ class RivalProposersTest {
     }
     late.pass(20);
 
-    assertThat(calls).filteredOn(call -> call.hasEnded() && call.result() != Operation.Result.OK).isEmpty();
+    assertThat(calls)
+        .filteredOn(call -> call.hasEnded() && call.result() != Operation.Result.OK)
+        .isEmpty();
     assertThat(calls).hasSizeGreaterThan(100);
   }
 
@@ -119,7 +122,8 @@ class RivalProposersTest {
     List<String> asked = new ArrayList<>();
     cluster
         .network()
-        .addFilter((_, to, message, _) -> !(message instanceof Request.Change) || asked.add(to.host()));
+        .addFilter(
+            (_, to, message, _) -> !(message instanceof Request.Change) || asked.add(to.host()));
     return IntStream.range(0, 12)
         .mapToObj(
             key -> {
