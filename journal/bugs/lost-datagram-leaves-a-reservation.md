@@ -12,5 +12,15 @@
 
 **Cost.** A timer for each write that asked for a third proposal. Releases of a client without a stream of its own now go by the trunk, which costs a node more than a datagram. That was not measured.
 
-**What remains.** A release is still lost if its connection breaks before it arrives, and a later datagram is answered meanwhile. A replica does not pass a release on, so the coordinator must reach both of a sealed pair:
-`norOneWhoseReleaseReachesOnlyTheReplicaThatReservedIt` is expected to fail. Each cure needs a new message.
+## Two more ways
+
+**Found by** a reviewer (a model) of that fix. Neither cure needed a new message.
+
+| How it was lost | Fix |
+|---|---|
+| Its stream broke, and a later datagram was answered meanwhile | A coordinator keeps a release until a call is answered that it made 5 s later. A link notices a broken stream within 2 s of sending, and the release is then sent again |
+| It reached only one of a sealed pair | A replica that finds a released write in a peer's list of stranded ones sends that peer the release. Lists recur with repair, so this heals its own losses |
+
+**Tests.** Three scenarios of `LaterWriteScenariosTest`, whose names begin with `norOneWhoseRelease`, and three breaks.
+
+**Cost.** After a reconnection a client sends the last 5 s of releases again, at most 4,096 a shard.

@@ -11,9 +11,17 @@ Its peers sealed it out, so it no longer voted. When a second node then stopped,
 
 ## A disk that is slow, but not left out
 
-**Open.** In `RestartBesideASlowDiskTest`, which is expected to fail, a commit takes as long as a read's timeout. This account comes from reading the code.
+**Fixed** for the return. **Open** for the stop. In `RestartBesideASlowDiskTest` a commit takes as long as a read's timeout.
+A read that finds the two voters apart must wait for the slow disk to store the newer version, unless the pair is sealed. A trace showed two such spells.
 
-While the stopped node is away, the other two are sealed, so a read may return the slow one's older version. The returning node ends that seal when it fences, and votes only after the slow disk has saved its term and its fence.
-Meanwhile a read that finds the two apart can't know that the newer version was never acknowledged. It must wait for the slow disk to store it.
+| When | Failed reads | Cause |
+|---|---|---|
+| The node stops | 14 to 21 | It loses its vote as soon as the others leave it out. They are sealed only some six commits of the slow disk later |
+| It returns | 6, and now none | Its fence ends the seal. It voted only after listing both peers, and the slow one first had to save the fence |
 
-Listing [without pacing](awaited-catch-up-is-paced.md) does not apply, since the wait is for the disk. A cure needs a new kind of reply, in which the returning node says that it has not voted since the seal. That has not been built.
+**Fix.** If one peer is far slower than the other to save the term, and the other is [a trustee](death-as-the-third-returns.md), the replica votes once it has listed the trustee (`Plan.withoutLaggard`).
+That was already enough when the second peer was out of reach, and the rule that judges the answers is unchanged. It still pulls from both before it is whole.
+
+**Cost.** None in format.
+
+**What remains.** During the stop, the slow disk may really lack writes that the two others acknowledged. So the leaver would have to vote on reads under a fence that leaves it out, and every seal rests on its not doing so. That was not tried, and the test expects that part to fail.
