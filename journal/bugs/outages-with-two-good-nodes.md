@@ -13,6 +13,25 @@ In each, the two nodes that run see just what they would see in a second history
 
 The fault `away` can draw the third on a cluster of four or more. `SEED=301 faults/all DIR upgrade-2` did, on six nodes: 491 partitions waited, and no answer was wrong.
 
+## Why no rule can serve there
+
+Nodes decide only by their disks, their memory and their messages. So if two histories leave B and C the same in all three, they must act alike in both.
+
+| Step | Nothing is lost | One disk is old |
+|---|---|---|
+| 1 | All three hold v1 | The same, and B's disk is snapshotted |
+| 2 | A dies | A and B acknowledge v2, whose message to C is lost. A dies |
+| 3 | B crashes, and starts | B crashes, and starts from the snapshot |
+
+After step 3, B has the same bytes and an empty memory in both, and C has heard the same. A read that returns v1 in the first returns it in the second, where v2 was confirmed and A still holds it.
+A pulse or a quicker seal only shortens step 2. To close it, C would have to hear of each write before it is acknowledged, so one dead node would stop all writes.
+
+The witness's case has the same shape. In step 2, C is briefly cut off, A returns, the witness lets B go on with it, and those two acknowledge v2. In step 3, A stops again, B starts from its snapshot, and the witness restarts and so forgets.
+C has run throughout, but can't tell a B that was down from one that it could not hear.
+
+That second proof is weaker. It rests on the witness keeping its word only in memory, and on C not judging by how long B was silent. Either change would trust something more: a further node's disk, or the rates of two clocks.
+So this wait is the price of the escrow's design, and the first is the price of surviving an old disk at all.
+
 ## What has been cured
 
 - [A founder that dies during `init`](founder-dies-during-init.md).

@@ -25,7 +25,7 @@ Of 18,000 `SET`s on the cold nodes, on two connections and on eight, 78 were ref
 One test is expected to fail. In `CrowdTest.aNewClientsDeepPipelineIsServedIfItFitsItsTime`, a client with a timeout of a second refuses some of 1,200 writes,
 though with a longer timeout all are saved within that second: a write gives up its place in line well before its deadline. Neither has the Redis port or cold nodes in it.
 
-A slow client with a hot key [once failed 20,380 requests](../fleet-crowd.md), and has no such test. A scripted client that put one key 10,000 times a second, and ran for only 5 ms between pauses of 20 to 300 ms, failed none.
+A slow client with a hot key [once failed 20,380 requests](../fleet-crowd.md). That has [its own page](stalled-client-refuses-its-puts.md).
 
 **Failed attempts.** Each was undone.
 

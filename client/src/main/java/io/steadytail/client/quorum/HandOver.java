@@ -127,7 +127,9 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
 
   /** One that has no vote says nothing of the key, so the other two may still take it unread. */
   private static boolean hasSentItBack(Seats seats, Seat seat) {
-    return seat.declined == Reply.Reason.CATCHING_UP || seat.declined == Reply.Reason.NOT_VOTER
+    boolean hasNoVote =
+        seat.declined == Reply.Reason.CATCHING_UP || seat.declined == Reply.Reason.NOT_VOTER;
+    return hasNoVote
         ? seats.where(each -> each.declined != null) != seat.bit()
         : seat.declined != null;
   }

@@ -53,9 +53,10 @@ final class StepTime {
     return isForgotten(now) ? 0 : nanos;
   }
 
-  /** What it takes if the replies vary {@code swing} times as far again. */
-  long worstNanos(int swing, long now) {
-    long rangeNanos = Math.max(0, slowest() - Math.min(quickestNanos, earlierQuickestNanos));
+  /** What it takes if the replies vary {@code swing} times as far again. A stall doesn't grow. */
+  long worstNanos(boolean queueStands, int swing, long now) {
+    long lastingNanos = queueStands ? slowest() : likelyNanos(false, now);
+    long rangeNanos = Math.max(0, lastingNanos - Math.min(quickestNanos, earlierQuickestNanos));
     return isForgotten(now) ? 0 : slowest() + swing * rangeNanos;
   }
 

@@ -155,7 +155,7 @@ final class Window {
       return 0; // Only a request can tell whether the queue is still there.
     }
     long likelyNanos = step.likelyNanos(isLimited(now), now);
-    long worstNanos = step.worstNanos(swing(now), now);
+    long worstNanos = step.worstNanos(isLimited(now), swing(now), now);
     if (steps > 1 && !isLimited(now)) {
       worstNanos = likelyNanos + likelyNanos / 8;
     }

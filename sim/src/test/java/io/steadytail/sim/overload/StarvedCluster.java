@@ -10,6 +10,7 @@ import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimCluster;
+import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import java.time.Duration;
@@ -17,8 +18,8 @@ import java.util.List;
 import java.util.Random;
 
 /**
- * Three nodes at the default pace, which may have to share one core. Messages then wait for it in
- * turn, as in sockets, where no node can see them.
+ * Nodes at the default pace, which may have to share one core. Messages then wait for it in turn,
+ * as in sockets, where no node can see them.
  */
 final class StarvedCluster {
   static final Runnable NOTHING = () -> {};
@@ -34,18 +35,23 @@ final class StarvedCluster {
   private int calls;
 
   StarvedCluster(int partitions) {
+    this(3, 1, partitions);
+  }
+
+  StarvedCluster(int nodes, int zones, int partitions) {
     Blueprint usual = Blueprint.onePartition();
     cluster =
         new SimCluster(
             1,
             new Blueprint(
-                usual.nodes(),
+                nodes,
                 usual.maxShards(),
                 false,
                 usual.cluster().withPartitions(partitions),
                 ReplicaSettings.defaults(),
                 roomyEngine(),
                 usual.scheduler()));
+    cluster.spreadOver(zones);
     cluster.found();
   }
 
@@ -57,6 +63,15 @@ final class StarvedCluster {
 
   void shareOneCore(int microsPerMessage) {
     cluster.network().addFilter((_, to, _, release) -> passes(to, microsPerMessage, release));
+  }
+
+  /** Only this node has that core. */
+  void starve(SimNode node, int microsPerMessage) {
+    cluster
+        .network()
+        .addFilter(
+            (_, to, _, release) ->
+                !to.host().equals(node.name()) || passes(to, microsPerMessage, release));
   }
 
   /** Each request of a client takes so much longer to arrive. */
