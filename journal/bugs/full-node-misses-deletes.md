@@ -24,4 +24,7 @@ An independent tester (a model) of this fix showed the same with overwrites, sin
 At first it took only values that were a quarter smaller, for fear that lesser gains would use up the spare files before cleaning gave any back. That left a node full whose values had shrunk by a fifth (`andValuesThatAreOnlyALittleSmaller`).
 The fear did not come true on a simulated disk of 24 MiB, with from all to a twentieth of the values shrinking by 0.5% first (`valuesThatHardlyShrinkLeaveRoomForThoseThatShrinkLater`). Large disks, whose spare files are a smaller share, were not tried.
 
-**Open.** Deletes of keys that are as long as their values may free too little.
+**Open.** Deletes of keys that are as long as their values may free too little. The pair keeps the tombstones until the third has caught up, and it has no room for them.
+`FullClusterTest.soShouldDeletesOfKeysThatAreAsLongAsTheirValues` is expected to fail, with 500 bytes of each. With 30 the node recovers.
+
+One cure was tried: the pair purges as soon as the third says that it is full. The node was still full at the end of that test. It would also make every such node count as a lost disk, so it was not kept.

@@ -18,6 +18,7 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimNetwork;
 import java.util.List;
@@ -31,6 +32,7 @@ class FullClusterTest {
 
   private Datacentre centre = Datacentre.of(1, 3, ClusterSettings.defaults().withPartitions(16));
   private byte[] value = new byte[2000];
+  private int keyBytes = 1;
   private int keys;
   private int saved;
 
@@ -218,6 +220,35 @@ class FullClusterTest {
     centre.awaitHealthy();
   }
 
+  /** An open bug: the tombstones are kept until it has caught up, and it has no room for them. */
+  @Test
+  void soShouldDeletesOfKeysThatAreAsLongAsTheirValues() throws Exception {
+    keyBytes = 500;
+    value = new byte[keyBytes];
+    centre.node(2).shardDisk.capacity(DISK_BYTES / 2);
+    while (centre.status().healthy()) {
+      writeForASecond();
+    }
+    for (int second = 0; second < 10; second++) {
+      writeForASecond();
+    }
+
+    for (int next = 0; next < keys * 3 / 4; next += 50) {
+      int first = next;
+      forASecond((writer, i, deadline, count) -> writer.delete(key(first + i), deadline, count));
+    }
+
+    centre.runFor(300);
+
+    var problems = centre.status().problems();
+    KnownBug.expectFailure("node-2's disk is full", () -> assertThat(problems).isEmpty());
+    centre.node(2).shardDisk.heal();
+    centre.runFor(300);
+    centre.node(2).shardDisk.capacity(DISK_BYTES / 2);
+    centre.runFor(10);
+    assertThat(centre.status().problems()).as("with the same room, once purged").isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 400})
   void soDoSmallValuesInPlaceOfLargeOnes(int bytes) {
@@ -337,8 +368,8 @@ class FullClusterTest {
             writer.put(key(keys++), value, Expiry.NEVER, deadline, count));
   }
 
-  private static byte[] key(int number) {
-    return ("key" + number).getBytes(UTF_8);
+  private byte[] key(int number) {
+    return ("%" + keyBytes + "s").formatted("key" + number).getBytes(UTF_8);
   }
 
   private interface Write {
