@@ -34,4 +34,4 @@ On a full disk, deletes of absent keys are refused past the allowance until tomb
 
 - A disk that 0.2.0 filled may still need some free space if its values are under about 150 bytes: each delete takes more room than it frees, and no image fits. `tinyValuesOnADiskThatWasFullBeforeItHadAReserve` is expected to fail, and passes with 100 bytes for each key. Rewriting the runs one at a time would help only where there is no large first run, and was not built.
 - With several shards, 0.2.0 left room for one shard's reserve only, and after the upgrade the first shards to open take it. A shard that gets too little is in the state of the test above. With three shards and 200-byte values on real processes, 29,200 deletes of 210,240 passed before one log jammed: 11.5 MiB were free, and each shard needed about 7 for an image. Shards that took turns with the free space might get by, but they know nothing of each other.
-- From reading: a pin that reached one replica only before the other two filled stays there, and that replica abstains once the key is due. And the drop of a partition is logged without asking for room, so it could still meet an image as a purge did.
+- From reading: a pin that reached one replica only before the other two filled stays there, and that replica abstains once the key is due. The drop of a partition met an image as a purge did, and [no longer does](drop-jams-a-full-disk.md).

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,7 @@ public final class LsmStore implements WritableStore, AutoCloseable {
     log = parts.log;
     writes = new Writes(parts);
     upkeep = new Upkeep(parts);
-    replication = new Replication(parts, writes, upkeep);
+    replication = new Replication(parts, writes);
     integrity = new Integrity(parts, writes);
   }
 
@@ -73,8 +74,12 @@ public final class LsmStore implements WritableStore, AutoCloseable {
     open(loop, disk, pacer, settings, new MemoryBudget(settings, 1), clusterId, done);
   }
 
-  /** The same for a store that shares its memory with others. */
-  public static void open(
+  /**
+   * The same for a store that shares its memory with others.
+   *
+   * @return a count that rises for as long as the opening gets anything done
+   */
+  public static LongSupplier open(
       Loop loop,
       Disk disk,
       Pacer pacer,
@@ -94,6 +99,7 @@ public final class LsmStore implements WritableStore, AutoCloseable {
               done.failed(cause);
             })
         .start();
+    return store.parts.device::answers;
   }
 
   @Override

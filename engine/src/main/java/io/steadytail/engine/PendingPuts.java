@@ -2,8 +2,6 @@ package io.steadytail.engine;
 
 import io.steadytail.engine.format.Change.Put;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +18,6 @@ final class PendingPuts {
    */
   private static final int SLOTS_PER_ARRAY = 16_384;
 
-  private final Map<Integer, Long> droppedUpTo = new HashMap<>();
   private @Nullable Put[][] slots = newSlots(USUAL_SLOTS);
   private int slotCount = USUAL_SLOTS;
   private int size;
@@ -38,23 +35,18 @@ final class PendingPuts {
     }
   }
 
-  /** Says whether the put, now durable, still counts. */
-  boolean settle(Put put) {
+  /** The put is now durable. */
+  void settle(Put put) {
     int slot = slotOf(put.partition(), put.hash(), put.item().key());
     Put newest = at(slot);
     if (newest != null && newest.sequence() == put.sequence()) {
       vacate(slot);
     }
-    return droppedUpTo.isEmpty() || put.sequence() > droppedUpTo.getOrDefault(put.partition(), 0L);
   }
 
-  void drop(int partition, long upToSequence) {
-    int before = size;
-    if (before > 0) {
+  void drop(int partition) {
+    if (size > 0) {
       rebuild(slotCount, put -> put.partition() != partition);
-    }
-    if (size < before) {
-      droppedUpTo.put(partition, upToSequence);
     }
   }
 

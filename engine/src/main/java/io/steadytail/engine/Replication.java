@@ -38,13 +38,11 @@ public final class Replication {
   private final Index index;
   private final Entries entries;
   private final Writes writes;
-  private final Upkeep upkeep;
   private Map<Integer, byte[]> recoveredStates = Map.of();
 
-  Replication(Parts parts, Writes writes, Upkeep upkeep) {
+  Replication(Parts parts, Writes writes) {
     this.parts = parts;
     this.writes = writes;
-    this.upkeep = upkeep;
     index = parts.index;
     entries = index.entries;
     digests = new Digests(index);
@@ -259,7 +257,6 @@ public final class Replication {
   /** Removes all of a partition's items and records, accepted ones too, but not its state. */
   public void drop(int partition) {
     writes.drop(partition);
-    upkeep.sweepDropped();
   }
 
   /** Saves a few hundred bytes about a partition, or removes them. It is never refused. */

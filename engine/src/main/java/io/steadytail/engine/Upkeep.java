@@ -42,6 +42,7 @@ final class Upkeep {
       polledAtCommit = parts.device.counters.commits + 1;
       parts.device.soon(
           () -> {
+            sweepDropped();
             if (parts.runs.isFlushDue()) {
               flush();
             }
@@ -49,7 +50,7 @@ final class Upkeep {
     }
   }
 
-  void sweepDropped() {
+  private void sweepDropped() {
     if (sweeping || !parts.index.hasDropped()) {
       return;
     }

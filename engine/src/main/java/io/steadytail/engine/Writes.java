@@ -17,7 +17,8 @@ import java.util.function.Supplier;
 /**
  * Admits changes, numbers them, and takes them through the log into memory.
  *
- * <p>Puts, moves and states reach memory once the log has them; removals reach it at once.
+ * <p>Removals of keys reach memory at once, and all else once the log has it. A drop veils its
+ * partition meanwhile.
  */
 final class Writes {
   private final PendingPuts pending = new PendingPuts();
@@ -124,18 +125,21 @@ final class Writes {
   }
 
   void drop(int partition) {
-    pending.drop(partition, lastSequence);
-    pending.drop(Records.of(partition), lastSequence);
-    remove(new Change.Drop(partition));
+    pending.drop(partition);
+    pending.drop(Records.of(partition));
+    index.veil(1, partition);
+    parts.log.append(new Change.Drop(partition), Work.COMPACTION);
   }
 
   void applyDurable(Change change, long endLocation) {
     if (change instanceof Change.Put put) {
-      if (pending.settle(put)) {
-        index.put(put.endingAt(endLocation), put.hash(), put.item().value(), put.caching());
-      }
+      pending.settle(put);
+      index.put(put.endingAt(endLocation), put.hash(), put.item().value(), put.caching());
       parts.memtable.advanceTo(put.sequence());
-    } else if (!(change instanceof Change.Remove || change instanceof Change.Drop)) {
+    } else if (change instanceof Change.Drop) {
+      parts.memtable.apply(change);
+      index.veil(-1, change.partition());
+    } else if (!(change instanceof Change.Remove)) {
       parts.memtable.apply(change);
     }
   }

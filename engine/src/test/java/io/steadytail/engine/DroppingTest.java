@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store.Put;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,6 +23,38 @@ class DroppingTest {
   @AfterEach
   void freeMemory() {
     rig.kill();
+  }
+
+  /** A node that restarts or hands over saves many states, and its drops wait behind them. */
+  @Test
+  void dropsBehindABacklogDoNotJamADiskWithNoFreeByte() {
+    for (int seed = 0; seed < 60; seed++) {
+      var random = new SplittableRandom(seed);
+      rig = new StoreRig(seed).open();
+      for (int key = 0; key < 30; key++) {
+        rig.put(key % 16, "key" + key, value(key, 2000));
+        rig.world.runFor(Duration.ofMillis(20));
+      }
+      rig.disk.capacity(0);
+      rig.rest(2);
+
+      int gapNanos = 1 + seed % 4 * 500_000;
+      for (int start = 0; start < 3; start++) {
+        rig.powerCycle();
+        for (int state = 0; state < 300; state++) {
+          rig.store.replication().putState(state % 16, value(state, 200));
+          if (random.nextInt(8) == 0) {
+            rig.store.replication().drop(random.nextInt(4));
+          }
+          rig.world.runFor(Duration.ofNanos(random.nextInt(gapNanos)));
+        }
+        rig.world.runFor(Duration.ofMillis(random.nextInt(200)));
+      }
+      rig.rest(5);
+
+      assertThat(rig.store.trouble()).isIn(Trouble.NONE, Trouble.DISK_FULL);
+      rig.kill();
+    }
   }
 
   /** With these seeds the freed space is in a few large files. */

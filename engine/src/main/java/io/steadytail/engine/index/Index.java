@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** The durable entries of every partition. Lookups give a ref, which {@link Entries} reads. */
@@ -45,6 +46,10 @@ public final class Index {
   public final Tally hidden = new Tally();
 
   private final ArrayDeque<PartitionIndex> dropped = new ArrayDeque<>();
+
+  /** How many drops of each partition are not yet durable. */
+  private final Int2IntCounterMap veils = new Int2IntCounterMap(0);
+
   private final Pages pages;
   private final Block block;
 
@@ -128,7 +133,7 @@ public final class Index {
 
   /** An entry can be put only if its sequence number is above this. */
   public long lastSequence(int partition) {
-    PartitionIndex in = at(partition);
+    PartitionIndex in = durable(partition);
     return in == null ? 0 : in.lastSequence;
   }
 
@@ -186,7 +191,8 @@ public final class Index {
 
   /** Says whether the entry was still there. */
   public boolean move(Move move) {
-    int ref = find(move.partition(), move.tag(), move.sequence());
+    PartitionIndex in = durable(move.partition());
+    int ref = in == null ? NONE : in.find(move.tag(), move.sequence());
     if (ref == NONE || entries.isTombstone(ref)) {
       return false;
     }
@@ -197,10 +203,16 @@ public final class Index {
   }
 
   /**
-   * Hides a partition at once. A large one's memory and log are let go by {@link #sweepDropped}.
+   * Keeps a partition and its records from readers while a drop waits for the log (1), or no longer
+   * (-1). Puts, moves and runs still see them, so that no run has to wait for the drop.
    */
+  public void veil(int sign, int partition) {
+    veils.addAndGet(partition, sign);
+  }
+
+  /** A large partition's memory and log are let go by {@link #sweepDropped}. */
   public void drop(int partition) {
-    PartitionIndex in = at(partition);
+    PartitionIndex in = durable(partition);
     if (in != null) {
       partitions[slotOf(partition)] = null;
       countPartition(-1, partition);
@@ -236,7 +248,12 @@ public final class Index {
 
   /** Visits the entries past a sequence number, oldest first. False if the visitor stopped it. */
   public boolean walk(int partition, long afterSequence, IntPredicate visitor) {
-    PartitionIndex in = at(partition);
+    return at(partition) == null || walkDurable(partition, afterSequence, visitor);
+  }
+
+  /** The same, even if the partition is veiled. */
+  public boolean walkDurable(int partition, long afterSequence, IntPredicate visitor) {
+    PartitionIndex in = durable(partition);
     return in == null || in.lastSequence <= afterSequence || in.order.walk(afterSequence, visitor);
   }
 
@@ -437,7 +454,7 @@ public final class Index {
   private boolean repoint(int from, int to) {
     int partition = entries.partition(from);
     int tag = entries.tag(from);
-    PartitionIndex in = at(partition);
+    PartitionIndex in = durable(partition);
     if (in != null && in.table.replace(tag, from, to)) {
       return true;
     }
@@ -450,6 +467,13 @@ public final class Index {
   }
 
   private @Nullable PartitionIndex at(int partition) {
+    boolean isVeiled =
+        !veils.isEmpty()
+            && (veils.containsKey(partition) || veils.containsKey(Records.owner(partition)));
+    return isVeiled ? null : durable(partition);
+  }
+
+  private @Nullable PartitionIndex durable(int partition) {
     int slot = slotOf(partition);
     return slot < partitions.length ? partitions[slot] : null;
   }
@@ -460,7 +484,7 @@ public final class Index {
   }
 
   private PartitionIndex atOrNew(int partition) {
-    PartitionIndex in = at(partition);
+    PartitionIndex in = durable(partition);
     if (in == null) {
       int slot = slotOf(partition);
       if (slot >= partitions.length) {

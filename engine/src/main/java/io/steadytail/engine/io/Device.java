@@ -37,6 +37,7 @@ public final class Device {
   private final Map<DiskFile, String> openFiles = new LinkedHashMap<>();
   private @Nullable Consumer<IOException> onUnreadable;
   private long lastWarningNanos;
+  private long answers;
   private boolean closed;
 
   public Device(Loop loop, Disk disk, Pacer pacer, int sliceBytes) {
@@ -98,6 +99,7 @@ public final class Device {
       @Override
       public void succeeded(T result) {
         if (!closed) {
+          answers++;
           succeeded.accept(result);
         }
       }
@@ -168,6 +170,11 @@ public final class Device {
                   .formatted(openFiles.get(file), cause.getMessage()),
               cause));
     }
+  }
+
+  /** How many operations have succeeded. */
+  public long answers() {
+    return answers;
   }
 
   public boolean isClosed() {

@@ -121,7 +121,7 @@ public final class LogWriter {
     } else {
       backgroundWork = work;
     }
-    if (change instanceof Change.Remove || change instanceof Change.Drop) {
+    if (change instanceof Change.Remove) {
       lastRemoval = accepted;
     }
     schedule();

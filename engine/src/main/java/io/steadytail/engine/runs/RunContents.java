@@ -65,7 +65,7 @@ final class RunContents {
         edits.copy(nextEdit, block);
       }
       if (partition >= 0) {
-        index.walk(partition, sequenceDone, ref -> gather(partition, ref, block));
+        index.walkDurable(partition, sequenceDone, ref -> gather(partition, ref, block));
         addGathered(partition, block);
       }
       if (blockIsFull) {
