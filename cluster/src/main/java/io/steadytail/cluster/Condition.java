@@ -172,7 +172,7 @@ final class Condition {
                   NANOSECONDS.toMillis(unledNanos()),
                   seats.state(),
                   shards.stream().flatMap(shard -> Stream.ofNullable(shard.shortage())).toList(),
-                  ShardStatus.sickness(shards),
+                  site.node().isOpeningStalled() ? Trouble.DISK_HUNG : ShardStatus.sickness(shards),
                   shards.stream().anyMatch(ShardStatus::isOutOfService),
                   site.node().isWarming(),
                   lease.report(),

@@ -44,6 +44,9 @@ public interface LocalNode {
   /** Whether a cache is still being filled after the start. */
   boolean isWarming();
 
+  /** Whether a store that has yet to open has long had nothing done by its disk. */
+  boolean isOpeningStalled();
+
   /** Whether every process for scripts has failed to start. */
   boolean lacksLua();
 

@@ -204,10 +204,10 @@ final class Diagnosis {
       boolean late = report.unnumberedMillis() > ADMISSION_MILLIS;
       (held > 0 ? problems : warnings)
           .add(new Problem(what, held, report.unnumberedMillis(), late ? remedy : BY_ITSELF));
-    } else if (!report.started()) {
+    } else if (!report.started() && report.sickness() != Trouble.DISK_HUNG) {
       (held > 0 ? problems : warnings)
           .add(new Problem(node.name() + " is opening its stores", held, null, BY_ITSELF));
-    } else if (report.outOfService()) {
+    } else if (!report.started() || report.outOfService()) {
       Long millis = outlook.map(heard -> heard.silentMillis().get(node.id())).orElse(null);
       String what = node.name() + "'s " + report.sickness().describe() + ", so it can't store";
       (held > 0 ? problems : warnings).add(new Problem(what, held, millis, cure(node.id())));

@@ -367,6 +367,11 @@ public final class Node {
     }
 
     @Override
+    public boolean isOpeningStalled() {
+      return shards.stream().anyMatch(ShardLane::isOpeningStalled);
+    }
+
+    @Override
     public boolean lacksLua() {
       return settings.replica().interpreter().isBroken();
     }

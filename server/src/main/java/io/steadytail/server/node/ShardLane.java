@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's store, replicas and coordinator. Once built, it is used on its own loop only. */
@@ -38,6 +39,8 @@ final class ShardLane {
   private static final Duration LONGEST_WARMING = Duration.ofMinutes(3);
 
   private static final Duration LONGEST_SAVING = Duration.ofSeconds(10);
+
+  private static final Duration LONGEST_STANDSTILL = Duration.ofSeconds(20);
 
   private final int index;
   private final Lane lane;
@@ -51,6 +54,7 @@ final class ShardLane {
   private long leaseAsOfNanos;
   private boolean closed;
   private volatile boolean warming;
+  private volatile boolean openingIsStalled;
   private volatile Provenance files = Provenance.OWN;
 
   ShardLane(int index, Lane lane, NodeSettings settings, Scheduler scheduler) {
@@ -151,14 +155,34 @@ final class ShardLane {
             onFailure.accept("can't open shard " + index + ": " + cause.getMessage());
           }
         };
-    LsmStore.open(
-        loop(),
-        scheduler.metered(loop(), lane.disk()),
-        pacer,
-        engine,
-        memory,
-        map.clusterId(),
-        serve);
+    LongSupplier progress =
+        LsmStore.open(
+            loop(),
+            scheduler.metered(loop(), lane.disk()),
+            pacer,
+            engine,
+            memory,
+            map.clusterId(),
+            serve);
+    watchOpening(progress);
+  }
+
+  /** Any thread may ask. */
+  boolean isOpeningStalled() {
+    return openingIsStalled;
+  }
+
+  /** A large store takes minutes, so only a standstill shows that the opening may never end. */
+  private void watchOpening(LongSupplier progress) {
+    long before = progress.getAsLong();
+    Runnable look =
+        () -> {
+          if (open == null && !closed) {
+            openingIsStalled = progress.getAsLong() == before;
+            watchOpening(progress);
+          }
+        };
+    loop().schedule(LONGEST_STANDSTILL.toNanos(), look);
   }
 
   /** The folder has saved it, so this is where a version's formats and rules are turned on. */
@@ -214,6 +238,7 @@ final class ShardLane {
       return;
     }
     open = shard;
+    openingIsStalled = false;
     shard.replicas().onLease(lease, leaseAsOfNanos);
     maps.subscribe(shard.replicas()::onMap);
     opened.run();
