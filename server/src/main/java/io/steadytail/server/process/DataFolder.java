@@ -96,6 +96,9 @@ final class DataFolder implements AutoCloseable {
   /** One shard's copied files make it a copy. Call it once, before the stores open. */
   Provenance provenance() throws IOException {
     Provenance found = examine();
+    if (found != Provenance.OWN) {
+      syncCopy(path);
+    }
     for (Path shard : shardFolders()) {
       if (found == Provenance.OWN) {
         // These take the ledger's place until there is a new one.
@@ -109,6 +112,28 @@ final class DataFolder implements AutoCloseable {
     }
     makeOwnerLink();
     return found;
+  }
+
+  /** A tool leaves what it has copied in the page cache. Nothing may rely on it before this. */
+  static void syncCopy(Path folder) throws IOException {
+    syncWithContents(folder);
+    Path parent = folder.toRealPath().getParent();
+    if (parent != null && Files.isReadable(parent) && Files.isWritable(parent)) {
+      Origin.sync(parent);
+    }
+  }
+
+  private static void syncWithContents(Path folder) throws IOException {
+    try (var entries = Files.newDirectoryStream(folder, Files::isReadable)) {
+      for (Path entry : entries) {
+        if (Files.isRegularFile(entry)) {
+          Origin.sync(entry);
+        } else if (String.valueOf(entry.getFileName()).matches(CONTROL + "|shard-[0-9]+")) {
+          syncWithContents(entry);
+        }
+      }
+    }
+    Origin.sync(folder);
   }
 
   private void makeOwnerLink() {

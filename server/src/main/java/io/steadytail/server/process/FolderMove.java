@@ -89,6 +89,7 @@ public final class FolderMove {
                 + " may be left from an earlier move. Add the ticket that 'steadytail node"
                 + " hand-over' prints for the original");
       }
+      DataFolder.syncCopy(folder);
       boolean isKnownCurrent = ticket != null || (isMarked && !isCopy(folder));
       for (Path shard : shardsOf(folder)) {
         FileLedger.discard(shard);

@@ -10,6 +10,8 @@ import io.steadytail.replica.Provenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +32,27 @@ class FolderMoveTest {
       new Marks(shard).keep();
       assumeTrue(Origin.hasTimeOfCreation(shard), "files here have no time of creation");
     }
+  }
+
+  @Test
+  void aCopyIsOnItsDiskOnceItIsAdoptedOrStarted() throws Exception {
+    Path started = copy("started");
+    String ticket = FolderMove.handOver(original);
+    Path adopted = copy("adopted");
+    Path events = dir.resolve("syncs.jfr");
+
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      FolderMove.adopt(adopted, ticket, false);
+      start(started);
+      recording.stop();
+      recording.dump(events);
+    }
+
+    assertThat(RecordingFile.readAllEvents(events))
+        .map(sync -> Path.of(sync.getString("path")))
+        .contains(adopted.resolve(LOG), adopted.resolve("control/node"), started.resolve(LOG), dir);
   }
 
   @Test
