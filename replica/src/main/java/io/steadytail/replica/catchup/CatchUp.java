@@ -552,7 +552,10 @@ public final class CatchUp {
     long forcedMark = rules().forcedMark(round.pulled());
     long mark = Math.max(partition.accepted.held().mark(), forcedMark);
     if (afterLoss && forcedMark > 0) {
-      partition.inherit(state.watermarks().gateInDoubt());
+      // A peer that recorded this loss first has closed the gate, so an open one is the operator's.
+      if (state.watermarks().loss().mark() != forcedMark) {
+        partition.inherit(state.watermarks().gateInDoubt());
+      }
       state.inherit(AcceptedLoss.erasAfterUncounted(state.eras()));
     }
     if (afterLoss || (rebuilt && rules().isAccepted(shard.self()))) {

@@ -277,7 +277,7 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void aForcedCopyThatCatchesUpLateDoesNotUndoAnOpening() throws Exception {
+  void aForcedCopyThatCatchesUpLateDoesNotUndoAnOpening() {
     markAndMirror().kill();
     pass(1000);
     SimNode late = east.withId(3);
@@ -300,8 +300,7 @@ class RoleChangeScenariosTest extends StandbyScene {
     regions.world.await(late::isWhole);
     pass(3000);
 
-    KnownBug.expectFailure(
-        "CLOSED", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.PRIMARY));
+    assertThat(survey(east).gate().role()).isEqualTo(Role.PRIMARY);
   }
 
   private Runnable copyTheSource() {

@@ -1,0 +1,13 @@
+# A forced copy that caught up late undid `standby open`
+
+**Found by** an independent tester (a model), by reading, and then shown in the simulator.
+
+**How it showed.** Three copies were adopted by force. Two went on, closed, and the operator opened the cluster. The third then got its last page, and closed the partition again.
+
+**Cause.** It went by its peers' answers from before they went on, and so recorded [the loss](loss-takes-the-role.md#two-gaps-in-that) too. But it had since inherited the open gate, and put that in doubt.
+
+**Fix.** A replica that has already heard of this very loss leaves the gate alone. The record of a loss travels with the gate that was closed for it, or a later one.
+
+**Test.** `RoleChangeScenariosTest.aForcedCopyThatCatchesUpLateDoesNotUndoAnOpening`.
+
+**Cost.** None.
