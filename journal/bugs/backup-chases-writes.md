@@ -24,4 +24,11 @@ The usual votes follow each page, so a purge or a loss is noticed. If a voter ch
 
 An independent tester (a model) of this fix saw that the read in key order also copies the keys that are added ahead of it.
 With 4,000 new keys a second and a link of 10 Mbit/s, a backup of 2 MB had reached 67 MB after 60 s, and had not ended. With as many rewrites, it took 25 s.
-It could pass over keys that the noted heads lacked. That has no fix or test yet.
+
+**Tried:** a first walk for the names alone, and then one that reads only those. In the simulator, a partition that began with 12 keys gave 648 events either way, and took 40 rounds in place of 38.
+The new keys had come during the chase, before any walk. Names can be outrun too, and would all have to be in memory.
+
+**Dropped,** on paper: to pass over keys that were written after the start. The index has only a key's last write, so a new key looks like an old one that was rewritten, which a backup must have.
+
+**Left to try:** to keep each key's first sequence number in the index. That changes its format, and costs memory for every key.
+`OutrunFeedScenariosTest.itsWorkIsBoundedByTheKeysThatThereWereAtItsStart` is expected to fail.
