@@ -87,8 +87,7 @@ public final class Commands {
    * that the commands after it find no key.
    */
   public static Command asOf(long passedMillis, Command command) {
-    Life life = command.life();
-    boolean ended = life.kind() == Life.Kind.AT && life.millis() <= passedMillis;
+    boolean ended = command.life().endsBy(passedMillis);
     return switch (command) {
       case Put put when ended ->
           new Put(put.value(), Life.at(0), put.when(), put.expected(), put.returnsOld());

@@ -43,4 +43,9 @@ public record Life(Kind kind, long millis) {
       case AT -> Math.max(1, millis);
     };
   }
+
+  /** Whether it has a fixed end, and that is no later than a time. */
+  public boolean endsBy(long unixMillis) {
+    return kind == Kind.AT && millis <= unixMillis;
+  }
 }

@@ -11,6 +11,7 @@ import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.change.KeptAnswers;
+import io.steadytail.protocol.change.Life;
 import io.steadytail.protocol.change.Sequence;
 import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.collection.Work;
@@ -83,7 +84,11 @@ final class Planner {
     boolean mayHaveExpired = mayHaveExpired(base());
     return requests.stream().map(Request.Change::commands).anyMatch(Commands::haveScript)
         || requests.stream()
-            .anyMatch(request -> mayHaveExpired || Commands.countFromNow(request.commands()));
+            .anyMatch(
+                request ->
+                    mayHaveExpired
+                        || Commands.countFromNow(request.commands())
+                        || meetsADoubtfulEnd(request));
   }
 
   Plan plan(List<Request.Change> requests) {
@@ -166,6 +171,29 @@ final class Planner {
 
   private boolean mayHaveExpired(Item base) {
     return base.expiresAtMillis() != Item.NEVER && base.expiresAtMillis() <= time.millis();
+  }
+
+  /** Whether a command follows one that sets an expiry time which may or may not have come. */
+  private boolean meetsADoubtfulEnd(Request.Change request) {
+    List<Command> commands = request.commands();
+    for (Command command : commands.subList(0, commands.size() - 1)) {
+      Life life = command.life();
+      if (life.endsBy(time.millis()) && !life.endsBy(opening.agreedMillis())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * They go by the time that the base does, and not just by their read's. A script sees to that.
+   */
+  private List<Command> commandsOf(Request.Change request) {
+    return request.commands().stream()
+        .map(
+            each ->
+                each instanceof Command.Script ? each : Commands.asOf(opening.agreedMillis(), each))
+        .toList();
   }
 
   /**
@@ -289,7 +317,7 @@ final class Planner {
       return new Plan.Interpret(
           place,
           Interpreter.Job.of(
-              opening.key(), request.commands(), content, time.knownMillis(), this::isUnchanged),
+              opening.key(), commandsOf(request), content, time.knownMillis(), this::isUnchanged),
           applied -> {
             interpreted.put(place, applied);
             take(place, request, applied, permit);
@@ -334,7 +362,7 @@ final class Planner {
     private boolean mayShow(Request.Change request) {
       boolean isMark = !changed && content.exists() && base.equals(request.mark());
       boolean inDoubt = !isMark && content.expires() && content.expiresAtMillis() <= time.millis();
-      return !inDoubt;
+      return !inDoubt && !meetsADoubtfulEnd(request);
     }
 
     private void applyNew(int place, Request.Change request, Permit permit) {
@@ -343,7 +371,7 @@ final class Planner {
         var sequence =
             new Sequence(
                 content, time.knownMillis(), this::isUnchanged, Sequence.Scripts.NONE, work);
-        Applied applied = Commands.apply(request.commands(), sequence);
+        Applied applied = Commands.apply(commandsOf(request), sequence);
         workNanos += work.spentNanos();
         take(place, request, Answers.fitting(request.commands(), content, applied), permit);
       }

@@ -202,6 +202,9 @@ public final class SimClient {
         answers -> {
           saw(change, answers.getFirst().before(), answers.getFirst().nowMillis());
           remember(key, checkedResult(key, sent, answers));
+          change.endLivesAsAnswered(
+              answers.subList(sent.size() - commands.size(), sent.size()),
+              cluster.world().wallMillis());
           boolean done = answers.stream().anyMatch(Answer::isDone);
           cluster.coverage().count("client: conditional writes " + (done ? "done" : "skipped"));
           history.end(change, Result.OK);

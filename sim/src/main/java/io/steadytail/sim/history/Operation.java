@@ -2,6 +2,7 @@ package io.steadytail.sim.history;
 
 import static java.util.stream.Collectors.joining;
 
+import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
@@ -114,6 +115,20 @@ public final class Operation {
 
   public void does(Command command) {
     commands = List.of(command);
+  }
+
+  /**
+   * A life that has ended by then may have hidden the key from the commands after it. The answers,
+   * one for each command, tell whether it did.
+   */
+  public void endLivesAsAnswered(List<Answer> answers, long trueMillis) {
+    List<Command> ran = new ArrayList<>(commands);
+    for (int i = 0; i < ran.size() - 1; i++) {
+      if (!answers.get(i).after().exists()) {
+        ran.set(i, Commands.asOf(trueMillis, ran.get(i)));
+      }
+    }
+    commands = ran;
   }
 
   /** By when it has read the replicas' clocks, if it ever does. */

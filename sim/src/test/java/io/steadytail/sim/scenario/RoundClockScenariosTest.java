@@ -9,6 +9,7 @@ import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.history.Operation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A round that needs the time waits for the third promise, if the first two leave it open (R7). */
@@ -86,6 +87,43 @@ class RoundClockScenariosTest extends RoundScene {
     releaseAsASlips(append, 70);
 
     assertThat(append.operation().result()).isEqualTo(Operation.Result.OK);
+  }
+
+  /** Its read was before the time, and its round is after it. */
+  @Scenario
+  void aFixedTimeThatHasEndedTheBaseAlsoEndsALifeThatTheRequestGives() {
+    long at = cluster.world().wallMillis() + 400;
+    saved(client.put(KEY, 30, new Expiry.At(at), PATIENT, NOTHING));
+    Write append = holdAppendsAround(at);
+    pass(500);
+
+    saved(append.release().operation());
+
+    assertThat(foundBy(append)).isEqualTo(-1);
+    assertEveryPairReads(append.bytes());
+  }
+
+  @Scenario
+  void soDoesOneThatHasComeBeforeTheBaseButIsNotYetProved() {
+    long at = cluster.world().wallMillis() + 400;
+    Write append = holdAppendsAround(at);
+    Gate readings = stop(PeerMessage.Pong.class).to(a);
+    pass((int) (at - cluster.world().wallMillis()) + 5);
+    put(KEY);
+
+    append.release();
+    pass(20);
+    readings.lift();
+    saved(append.operation());
+
+    assertEveryPairReads(append.bytes());
+  }
+
+  private Write holdAppendsAround(long expiryMillis) {
+    return hold(
+        a,
+        writer -> new Command.Append(writer.newValue(KEY, 20)),
+        append -> List.of(append, new Command.Expire(Life.at(expiryMillis), 0, false), append));
   }
 
   private Write holdLock() {

@@ -81,7 +81,7 @@ abstract class RoundScene extends Scene {
     return command.usuallyChanges() ? List.of(command, idle) : List.of(command);
   }
 
-  private Write hold(
+  Write hold(
       SimNode proposer,
       Function<SimClient, Command> command,
       Function<Command, List<Command>> request) {
