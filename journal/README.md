@@ -182,6 +182,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`accept-loss` never ended the wait for a damaged value and a removed node](bugs/accept-loss-never-ends.md)
 - [`accept-loss` went on without a copy that it had counted](bugs/accept-loss-skips-a-counted-copy.md)
 - [In the simulator, an accepted loss excused too much](bugs/accepted-loss-excuses-too-much.md)
+- [A power cut just after a move lost old writes](bugs/adopted-copy-is-not-synced.md)
 - [Advice and checks that misled the operator](bugs/advice-that-misled.md)
 - [One wrong clock, or a slow network, changed an answer](bugs/answers-rest-on-one-clock.md)
 - [A catch-up that requests wait for is paced as background work](bugs/awaited-catch-up-is-paced.md)
@@ -192,10 +193,13 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A documented call of 0.3.0 stopped compiling, with no step in the changelog](bugs/callback-scan-broke-without-a-step.md)
 - [Closing the client, or busy virtual threads, left calls without an outcome](bugs/client-close-hangs.md)
 - [Cluster clients sent a command again, behind later ones of its key](bugs/clients-resend-out-of-order.md)
+- [Two clocks that were fast in turn expired a value early](bugs/clocks-fast-in-turn.md)
+- [A clone took writes while its original read by proxy](bugs/clone-beside-a-proxy.md)
 - [A close that was queued behind a long pipeline came too late](bugs/close-queued-behind-pipeline.md)
 - [`close` left futures open while a callback waited](bugs/close-strands-futures.md)
 - [A closed connection's writes started long after the close](bugs/closed-connection-writes-on.md)
 - [One scan of keys that share a hash ended two nodes](bugs/colliding-keys-end-nodes.md)
+- [A named consumer kept the records of conditional writes](bugs/consumer-keeps-records.md)
 - [Crafted keys hid a missed write from routine repair](bugs/crafted-keys-fool-repair.md)
 - [After 64 starts with no catch-up, an intact disk counted as an old copy](bugs/crash-loop-looks-like-rollback.md)
 - [A node that died just after each start stopped purging](bugs/crash-loop-stops-purging.md)
@@ -217,6 +221,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [django-redis counted one call twice](bugs/django-incr-counts-twice.md)
 - [django-redis lost counts after a short outage](bugs/django-incr-loses-counts.md)
 - [A drain held up the rebuild that it waited for](bugs/drain-blocks-rebuild.md)
+- [Dropping a partition jammed a full disk for good](bugs/drop-jams-a-full-disk.md)
 - [The eager collector makes some scripts run out of time](bugs/eager-collector-times-scripts-out.md)
 - [A lost disk whose eras had outrun the leap made the new disks stale](bugs/eras-outrun-the-leap.md)
 - [A script's own error was taken for a failed allocation](bugs/error-text-ends-lua.md)
@@ -224,7 +229,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A full heap or a stack overflow in the application wedged the Java client](bugs/errors-wedge-the-java-client.md)
 - [The example found no driver behind 50 busy ones](bugs/example-misses-free-drivers.md)
 - [One expired collection stopped the mirror](bugs/expired-collection-stops-the-mirror.md)
-- [A key whose life was extended is absent from a standby (open)](bugs/extended-life-is-absent-on-a-standby.md)
+- [A key whose life was extended was absent from a standby](bugs/extended-life-is-absent-on-a-standby.md)
 - [A chain that threw `WrongValueException` was applied in part](bugs/failed-chain-is-applied.md)
 - [A failed SET undid a later conditional write](bugs/failed-set-undoes-conditional.md)
 - [A switch that gave up could end the mirror](bugs/failed-switch-ends-the-mirror.md)
@@ -233,6 +238,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [One clock that ran fast deleted live keys on all three nodes](bugs/fast-running-clock-expires-keys.md)
 - [The feed's time could lie in the future](bugs/feed-time-in-the-future.md)
 - [After a first `up` that failed late, no later one founded the cluster](bugs/first-up-never-founds.md)
+- [A write behind a fixed expiry that had just come was lost](bugs/fixed-expiry-swallows-the-next-write.md)
 - [One `FLUSHDB` deleted a key twice](bugs/flush-deletes-a-key-twice.md)
 - [`FLUSHDB` missed writes that had failed before it](bugs/flush-misses-failed-writes.md)
 - [Old copies that were adopted by force recorded no loss](bugs/forced-adoption-records-no-loss.md)
@@ -262,19 +268,21 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A node that keeps restarting, or one broken link, stops purging](bugs/half-present-node-stalls-purge.md)
 - [A node counted as whole while it knew that its values were gone](bugs/healthy-while-values-are-missing.md)
 - [A node ran on in a deleted folder, and stayed healthy](bugs/healthy-with-deleted-folder.md)
-- [A flood takes a node past its stated memory (narrowed)](bugs/heap-passes-its-allowance.md)
+- [A flood takes a node past its stated memory](bugs/heap-passes-its-allowance.md)
 - [A named consumer's deletes were purged before it was `--keep` behind](bugs/hold-ends-before-its-time.md)
 - [A long line of conditional writes overflowed the stack](bugs/hot-key-line.md)
 - [A get or put of a hot key outlived its timeout](bugs/hot-key-timeout.md)
 - [A few hot, large keys kept the feed from catching up](bugs/hot-large-keys-outrun-the-feed.md)
 - [After a pause, a connection's `SET`s of a hot key piled up until its node ran out of memory](bugs/hot-set-leaks.md)
 - [Idle connections to the HTTP port took all of a node's descriptors](bugs/http-port-uses-up-descriptors.md)
+- [`status` said that an opening on a hung disk would end by itself](bugs/hung-opening-ends-by-itself.md)
 - [One caller's short timeout made other callers' writes uncertain](bugs/hurried-call-makes-others-uncertain.md)
 - [Idle Redis connections kept up to 384 KiB each](bugs/idle-connections-keep-tables.md)
 - [`import` made a full Redis evict keys](bugs/import-evicts-source-keys.md)
 - [An import made expiring hash fields permanent](bugs/import-keeps-expired-fields.md)
 - [`import` reported success without one primary's keys](bugs/import-misses-a-primary.md)
 - [`import` missed the keys of a slot that was being moved](bugs/import-misses-open-slot.md)
+- [`import` was silent about writes to its source](bugs/import-misses-writes.md)
 - [`import` from a replica that lagged reported success](bugs/import-reads-lagging-replica.md)
 - [An import left out a small sorted set as too large](bugs/import-rejects-trimmed-collections.md)
 - [Keys imported from a stalling Redis expired early](bugs/import-shortens-lives.md)
@@ -292,12 +300,13 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [No node could join while the disks were full to their last byte](bugs/last-byte-blocks-new-nodes.md)
 - [A failed conditional write was applied after later writes](bugs/late-conditional-write.md)
 - [With loops late, a busy key's rounds leave requests out](bugs/late-confirmations-miss-rounds.md)
+- [A forced copy that caught up late undid `standby open`](bugs/late-copy-undoes-an-opening.md)
 - [A proposer that is briefly late gets a rival](bugs/late-replica-gets-a-rival.md)
 - [A node that joined just after `accept-loss` never heard it, if no member was left](bugs/later-node-misses-the-order.md)
 - [Three limits that were known by reading or by simulation](bugs/leads-in-repair-and-the-map.md)
 - [The simulator's checker overlooked the leap of a clock that was behind](bugs/leap-of-a-slow-clock-in-simulator.md)
 - [The benchmark's ledger gave false alarms about expiry, and would have missed lost keys](bugs/ledger-misjudges-expiry.md)
-- [A restored folder with a ledger but no `origin` passes for the original](bugs/ledger-without-origin.md)
+- [A restored folder with a ledger but no `origin` passed for the original](bugs/ledger-without-origin.md)
 - [Lettuce's cluster client loses the order of commands when a node dies (a stated limit)](bugs/lettuce-reorders-at-failover.md)
 - [`GEORADIUS ... STORE` left a transaction or a script half applied](bugs/limits-halve-scripts.md)
 - [A collection with a life stopped the mirror](bugs/living-hash-stops-the-mirror.md)
@@ -312,8 +321,9 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Losing the largest zone during a move stopped keys that had two running copies](bugs/lost-zone-strands-swaps.md)
 - [Over 15 native links with the largest value at once got one closed](bugs/many-large-values-close-a-link.md)
 - [A mirror that started during a switch had no deletes kept](bugs/mirror-during-switch-has-no-hold.md)
+- [A mirror that was started while a cluster was down exited](bugs/mirror-exits-if-a-cluster-is-down.md)
 - [A mirror opened its source after a promotion](bugs/mirror-opens-a-source-after-a-promotion.md)
-- [A new mirror waits behind a dead mirror's write (open)](bugs/mirror-waits-behind-a-dead-mirrors-write.md)
+- [A new mirror waited behind a dead mirror's write](bugs/mirror-waits-behind-a-dead-mirrors-write.md)
 - [A comment or a variable became part of the data folder's name](bugs/mistyped-data-folder.md)
 - [The recipe for money charged twice at a restart](bugs/money-recipe-charges-twice.md)
 - [A cluster that was moved by copying had no plain way out](bugs/moved-cluster-has-no-way-out.md)
@@ -340,6 +350,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Keys wait for one node, although the other two run on sound disks](bugs/outages-with-two-good-nodes.md)
 - [A given-up disk and an emptied one waited for each other for ever](bugs/outbid-peers-ignore-each-other.md)
 - [Two switches at once could leave two primaries](bugs/overlapping-switches-leave-two-primaries.md)
+- [A failed sync, a restart and a power cut lost both manifests](bugs/page-cache-hides-a-torn-manifest.md)
 - [A pair purged too late, and refused new keys](bugs/pair-purges-too-late.md)
 - [`--password-file` without `--user` was ignored](bugs/password-file-ignored.md)
 - [A password from a pipe was taken for empty](bugs/password-from-a-pipe.md)
@@ -357,6 +368,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Requests are refused while background work still runs](bugs/refusals-out-of-order.md)
 - [Refusing long pipelines outlasted a stop, and kept back the replies of applied writes (narrowed)](bugs/refusals-outlast-a-stop.md)
 - [Requests were refused although there was time to serve them](bugs/refused-though-there-was-time.md)
+- [A transaction said "not applied" for its `TTL`, and applied its writes](bugs/refused-ttl-half-applies-a-transaction.md)
 - [After one refused `WATCH`, a pooled connection failed every transaction](bugs/refused-watch-poisons-a-pool.md)
 - [A rejoined standby trusted its old checkpoint](bugs/rejoined-standby-trusts-old-checkpoint.md)
 - [A reservation outlived its write, and held up its key's conditional writes](bugs/release-after-a-seal.md)
@@ -369,7 +381,8 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A removed node with the last copy would not start, and advised emptying its folder](bugs/removed-node-will-not-start.md)
 - [Two removed nodes that start again or thaw serve old values](bugs/removed-pair-serves-again.md)
 - [A key returned that only a removed node had purged](bugs/removed-partners-purge.md)
-- [A conditional write can apply twice across a loss](bugs/repeat-across-a-loss.md)
+- [A power cut during a rename could lose a control file](bugs/rename-loses-both-names.md)
+- [A conditional write could apply twice across a loss](bugs/repeat-across-a-loss.md)
 - [`EXISTS k k` counted as two keys](bugs/repeated-key-in-a-script.md)
 - [In a transaction with long replies, a command that answered `WRONGTYPE` destroyed the key](bugs/replay-applies-a-wrong-type.md)
 - [Transactions that write and have long replies got prompt clients closed](bugs/replay-closes-prompt-clients.md)
@@ -387,12 +400,14 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Two intact disks that were brought back counted as lost](bugs/returned-disks.md)
 - [The last node of a returning zone was removed for good](bugs/returning-zone-loses-its-last-node.md)
 - [After all of a partition's disks and the map were lost, its holders waited for each other for ever](bugs/rival-hearsay-never-ends.md)
+- [A restart or a move gives a busy key rival proposers, which void each other's rounds](bugs/rivals-void-each-other.md)
 - [A restore with `rsync` passed for the original folder](bugs/rsync-restore-unnoticed.md)
 - [One runaway script took a node past its container's limit](bugs/runaway-script-passes-the-container.md)
 - [A stop that was called safe ended every lease](bugs/safe-to-stop-ends-leases.md)
 - [One SCAN with many patterns froze a node](bugs/scan-with-many-patterns.md)
 - [A scan said what a later read went back on](bugs/scans-contradict-reads.md)
 - [A crowd's scans all started at once, and filled the heap](bugs/scans-start-all-at-once.md)
+- [A script was charged for the CPU time of the JVM's compiler](bugs/script-pays-for-the-compiler.md)
 - [Scripts that waited for Lua held up other keys' conditional writes](bugs/scripts-hold-up-plain-rounds.md)
 - [Scripts gave out the same random id twice](bugs/scripts-repeat-random-ids.md)
 - [A sound disk counted errors when descriptors were few](bugs/scrub-reads-a-deleted-run.md)
@@ -411,11 +426,15 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A slow clock ended a named consumer's hold](bugs/slow-clock-ends-a-hold.md)
 - [`backup`, `restore` and `import` never ended on a slow link](bugs/slow-link-stalls-backup.md)
 - [On a slow link, the feed threw large values away and asked for them again](bugs/slow-link-stalls-the-feed.md)
+- [A slow backup without a name listed a partition for ever](bugs/slow-listing-starts-again.md)
 - [A node with slow syncs never rejoined](bugs/slow-syncs-never-rejoin.md)
+- [A node with a much smaller index never catches up (no fix)](bugs/small-index-never-catches-up.md)
 - [Behind a small socket, old writes could pass for new](bugs/small-socket-hides-old-writes.md)
+- [One snapshot went unnoticed beside a lost disk](bugs/snapshot-beside-a-lost-disk.md)
 - [A minority could commit its own majority](bugs/split-at-a-commit.md)
 - [`node adopt` took the copy from a move that had been called off](bugs/stale-copy-is-adopted.md)
 - [Stale seeds kept a sound member from restarting](bugs/stale-seeds-lock-out-a-member.md)
+- [A client that keeps stalling refuses puts that had time](bugs/stalled-client-refuses-its-puts.md)
 - [A stalled command opened a second primary](bugs/stalled-command-opens-a-second-primary.md)
 - [A standby refused `WATCH`, `MULTI`, `GET`, `EXEC`](bugs/standby-refuses-reads-under-a-watch.md)
 - [A starting node takes every core to touch its heap](bugs/starting-heaps-take-every-core.md)
@@ -429,6 +448,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Dozens of failed writes held up every conditional write of a partition (all but cured)](bugs/stranded-writes-hold-every-key.md)
 - [An empty node never joined if another cluster answered first under each seed's name](bugs/stray-address-hides-the-seed.md)
 - [A replaced process thawed, and voted beside its successor](bugs/superseded-process.md)
+- [A switch that could not see a promotion opened a second primary](bugs/switch-misses-a-promotion.md)
 - [The systemd unit restarted removed and replaced nodes for ever](bugs/systemd-restarts-removed-nodes.md)
 - [A newcomer that thawed outbid its successor](bugs/thawed-newcomer-outbids-successor.md)
 - [A replaced node that thawed ended its successor, and itself](bugs/thawed-node-ends-successor.md)
@@ -440,7 +460,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A reply that could not be sent passed for one that the client took](bugs/unsent-reply-passes-for-taken.md)
 - [With one node left, `up` could not add two](bugs/up-cannot-regrow.md)
 - [After an upgrade with a node away, a failed write undid a conditional one](bugs/upgrade-forgets-failed-writes.md)
-- [During the upgrade from 0.4.0, cluster clients move to and fro (open)](bugs/upgrade-makes-cluster-clients-flap.md)
+- [During the upgrade from 0.4.0, cluster clients moved to and fro](bugs/upgrade-makes-cluster-clients-flap.md)
 - [A waiting `node drain` undid a cancel, and missed a restart](bugs/waiting-drain-undoes-cancel.md)
 - [A partition that `accept-loss` prints as waiting takes the order too](bugs/waiting-partition-takes-the-order.md)
 - [Scripts that waited for Lua got plain commands refused](bugs/waiting-scripts-hold-the-memory.md)
@@ -451,3 +471,4 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A user with the right to write could write to a standby](bugs/writer-uses-a-mirrors-term.md)
 - [After a spell of slow disks, every write was refused for 3 s more](bugs/writes-refused-after-disks-heal.md)
 - [A node took one word for which cluster it is in](bugs/wrong-cluster.md)
+- [A zone's restart gets about 1% of writes refused](bugs/zone-restart-refuses-writes.md)

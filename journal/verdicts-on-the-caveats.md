@@ -2,7 +2,7 @@
 
 The documents and journal of 0.4.0 held these, most as "not promised". Each was judged again for 0.5.0.
 "No fix" is shown by two histories that look the same to every node, of which the first must be served.
-A checker (a model) who wrote none of the arguments read them against the code. It found flaws in ten, which are [under their own heading](#a-fix-is-left-to-try).
+A checker (a model) who wrote none of the arguments read them against the code. It found flaws in ten, which were then fixed, wholly or in part.
 
 ## Fixed
 
@@ -21,6 +21,16 @@ A checker (a model) who wrote none of the arguments read them against the code. 
 | A write in a switch is seen on the old cluster only | [No round passes a closed gate](bugs/write-lands-on-the-old-cluster-after-a-switch.md) |
 | The feed's cursor covers lines that are still in a pipe | [It waits](bugs/cursor-passes-undelivered-lines.md) |
 | Redisson's locks can't be released | [They can't be taken](bugs/lock-that-cannot-be-released.md), with the scripts of 4.8.0 |
+| One snapshot goes unnoticed beside a lost disk, or revives former members | [A restart beside a lost disk waits](bugs/snapshot-beside-a-lost-disk.md) |
+| The lease's two gaps | [Both are closed](bugs/split-at-a-commit.md) |
+| Stale seeds lead a new node into another cluster of its name | [It waits](bugs/wrong-cluster.md#stale-seeds-beside-a-silent-cluster) |
+| A clone's original serves old values by proxy | [Only the holder's process counts](bugs/clone-beside-a-proxy.md) |
+| A rename loses both names | [Control files are saved in place](bugs/rename-loses-both-names.md) |
+| A folder has a ledger but no `origin` | [It counts as a copy](bugs/ledger-without-origin.md) |
+| A conditional write applies twice across a loss | [It ends uncertain](bugs/repeat-across-a-loss.md) |
+| Two clocks that are fast in turn expire a value early | [A setting voids the proof](bugs/clocks-fast-in-turn.md) |
+| `import` misses concurrent writes in silence | [It fails](bugs/import-misses-writes.md) |
+| A switch opens its source beside a promoted standby | [It leaves it closed](bugs/switch-misses-a-promotion.md) |
 
 ## Fixed in part
 
@@ -28,25 +38,9 @@ Each remainder is a [known issue](../docs/known-issues.md).
 
 | Caveat | What is left |
 |---|---|
-| [The lease's two gaps](bugs/split-at-a-commit.md) | A full node whose `control` folder is put back. A reserve for the spare map is left to try |
-| [A backup written into the existing files](bugs/restores-in-place.md) | One from the last minute before a crash, with new times. A new file in every commit is left to try |
+| [A backup written into the existing files](bugs/restores-in-place.md) | One from the last second before a crash, or one that skips `beat` and `origin`. A synced new file in every commit took 2.5 times as long in a script, and was not built |
+| [An extended key is absent on a standby](bugs/extended-life-is-absent-on-a-standby.md) | A backup or a feed of the standby still ends its life. A cure is left to try |
 | [An accepted loss takes the role](bugs/loss-takes-the-role.md) | Disks that show neither a role nor a mirror. To close those too, every cluster would need `standby open` after such a loss |
-
-## A fix is left to try
-
-These were first judged incurable, or no bug.
-
-| Caveat | The checker's cure, and its cost |
-|---|---|
-| One snapshot goes unnoticed beside a lost disk | Doubt the restarted members whenever none ran throughout. A power cut that kills a disk then needs an operator |
-| [Former members revive](rival-members.md#no-design-cures-the-rest) | The same |
-| [A folder has a ledger but no `origin`](bugs/ledger-without-origin.md) | Count it as a copy |
-| [A conditional write applies twice across a loss](bugs/repeat-across-a-loss.md) | End it `UNCERTAIN` if a loss came between its attempts |
-| Stale seeds lead a new node into another cluster of its name | Name the cluster's id in the settings, or wait while a seed is silent |
-| Two clocks that are fast in turn expire a value early | Linux reports each setting of the clock. Void a proof that spans one |
-| A rename loses both names | Rewrite control files in place, in two halves |
-| A key whose life was just extended is absent on a standby, which it never was at the source | Refuse a key whose expiry is after the mirror's checkpoint. A promotion already counts the extension as an unmirrored write |
-| `import` misses concurrent writes in silence | The source's counters show them, so it can say so |
 
 ## Not a bug
 
@@ -66,6 +60,8 @@ Each has a line in [the guarantees](../docs/guarantees.md).
 | Caveat | What must be served | What looks the same |
 |---|---|---|
 | [Snapshots of all running copies go unnoticed](old-copies.md#what-no-store-can-cure) | All running replicas lose power at one moment. | Their volumes are snapshotted then, take writes, and are put back |
+| Two snapshots go unnoticed, if they are from the last seconds that the third node saw | Two nodes lose power while the third is cut off | They take writes, and are both put back |
+| A new node joins another cluster of its name, if none of its seeds is in its own | It is meant for the cluster of its seeds | It is meant for the other |
 | A purged key returns beside a wiped partner | There was no delete. One node lost power, and its partner was wiped | There was one, and the node was put back to before it |
 | A folder has neither `origin` nor a ledger, and all its times are new | 0.2.0 has just left it, or 0.4.0 adopted it | It is a restored copy |
 | A snapshot forgets a removal | Three of five nodes are switched off, and start while the others are down | Two were removed meanwhile, and the third is a snapshot from before that |
