@@ -27,6 +27,7 @@ class StalledSaveScenariosTest extends Scene {
     put(KEY);
     SimNode spare = cluster.addNode();
     await(() -> cluster.map().named(spare.name()) != null);
+    await(spare::hasStarted); // Nodes that can save no spare map confirm no new disk.
     stall(a, b, c);
     cluster.operator().remove(c);
     await(() -> placement().phase() == Phase.COPYING);
