@@ -11,17 +11,16 @@ Its peers sealed it out, so it no longer voted. When a second node then stopped,
 
 ## A disk that is slow, but not left out
 
-**Fixed** for the return. **Open** for the stop. In `RestartBesideASlowDiskTest` a commit takes as long as a read's timeout.
+**Open.** In `RestartBesideASlowDiskTest`, which is expected to fail, a commit takes as long as a read's timeout.
 A read that finds the two voters apart must wait for the slow disk to store the newer version, unless the pair is sealed. A trace showed two such spells.
 
 | When | Failed reads | Cause |
 |---|---|---|
-| The node stops | 14 to 21 | It loses its vote as soon as the others leave it out. They are sealed only some six commits of the slow disk later |
-| It returns | 6, and now none | Its fence ends the seal. It voted only after listing both peers, and the slow one first had to save the fence |
+| The node stops | 14 to 21 | It loses its vote as soon as the others leave it out. They are sealed only several commits of the slow disk later |
+| It returns | About 6 | Its term ends the seal. It votes only after the slow disk has saved that term, and then its fence |
 
-**Fix.** If one peer is far slower than the other to save the term, and the other is [a trustee](death-as-the-third-returns.md), the replica votes once it has listed the trustee (`Plan.withoutLaggard`).
-That was already enough when the second peer was out of reach, and the rule that judges the answers is unchanged. It still pulls from both before it is whole.
+**Attempt that failed.** If one peer was far slower to save the term, and the other was [a trustee](death-as-the-third-returns.md), the replica voted once it had listed the trustee (7dd95c6b).
+Listing then took 5 ms, and at first no read failed in the return. Other changes then shifted the timing, and 6 failed again, in the three seconds that the term alone can take. So it was undone.
 
-**Cost.** None in format.
-
-**What remains.** During the stop, the slow disk may really lack writes that the two others acknowledged. So the leaver would have to vote on reads under a fence that leaves it out, and every seal rests on its not doing so. That was not tried, and the test expects that part to fail.
+**Left to try.** For the return, a new kind of reply, in which the node says that it has not voted since the seal.
+During the stop, the slow disk may really lack writes that the two others acknowledged. The leaver would have to vote on reads under a fence that leaves it out, and every seal rests on its not doing so.

@@ -143,7 +143,7 @@ public final class CatchUp {
                       .toList());
           case Sifting(Plan plan) -> new Wait(Stage.LISTING_VERSIONS, plan.sources());
           case Listing(Plan plan) ->
-              new Wait(Stage.LISTING_VERSIONS, round.remaining(toList(plan)));
+              new Wait(Stage.LISTING_VERSIONS, round.remaining(course(plan).needed()));
           case Fetching(Plan plan, _) -> whileFetching(plan);
         };
     Store.PartitionSize size = shard.store().size(partition.id);
@@ -165,15 +165,6 @@ public final class CatchUp {
 
   private Recovery.Course course(Plan plan) {
     return rules().steer(plan, round.pulled(), lastShown);
-  }
-
-  /**
-   * The fence has ended the seal, so reads wait for a slow peer's disk until this replica votes. If
-   * the other is a trustee, the vote need not wait for that disk too.
-   */
-  private List<Integer> toList(Plan plan) {
-    Recovery.Course prompt = course(plan.withoutLaggard());
-    return (prompt.hasTrustee() && !prompt.awaitsTrustee() ? prompt : course(plan)).needed();
   }
 
   private boolean isStalled() {
@@ -451,7 +442,7 @@ public final class CatchUp {
 
   private void pull(UnderFence step, Runnable over) {
     Plan plan = step.plan();
-    List<Integer> sources = step instanceof Listing ? toList(plan) : course(plan).needed();
+    List<Integer> sources = course(plan).needed();
     if (round.remaining(sources).stream().anyMatch(shard.peers()::isRemoved)) {
       restart();
       over.run();

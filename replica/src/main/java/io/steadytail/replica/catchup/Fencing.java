@@ -1,6 +1,5 @@
 package io.steadytail.replica.catchup;
 
-import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.catchup.Decision.Wait;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
@@ -24,15 +23,10 @@ import java.util.function.Supplier;
  * one. With a member away, a sealed peer stands in for both: it has seen every fence of its term.
  */
 final class Fencing {
-  /** A peer lags if it answers this share of the retry interval after the one before it. */
-  private static final int RETRY_PER_LAG = 10;
-
   private final Partition partition;
   private final Supplier<Recovery> rules;
   private final BooleanSupplier wanted;
   private final Consumer<Outcome> done;
-  private long answeredNanos;
-  private int laggard = Member.NONE;
 
   /** How the try ended. */
   sealed interface Outcome {}
@@ -147,17 +141,8 @@ final class Fencing {
           if (partition.state.fence().yieldsTo(fence)) {
             partition.adopt(fence);
           }
-          succeed(
-              new Plan(
-                  chosen.sources(), fence.rank(), false, setAside, chosen.trustees(), laggard));
+          succeed(new Plan(chosen.sources(), fence.rank(), false, setAside, chosen.trustees()));
         });
-  }
-
-  private void timeAnswer(int node, boolean isFirst) {
-    long now = partition.shard.now();
-    long lagNanos = partition.shard.settings().retryInterval().toNanos() / RETRY_PER_LAG;
-    laggard = !isFirst && now - answeredNanos > lagNanos ? node : Member.NONE;
-    answeredNanos = now;
   }
 
   /** An answer that names another process under our id counts as none (R10). */
@@ -179,7 +164,6 @@ final class Fencing {
           new Body.Hello(),
           answer -> {
             if (answer != null && partition.incarnation.isNamedBy(answer.standing())) {
-              timeAnswer(node, answered.isEmpty());
               answered.put(node, answer.standing());
             }
             all.tick();

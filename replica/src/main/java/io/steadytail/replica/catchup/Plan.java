@@ -1,9 +1,7 @@
 package io.steadytail.replica.catchup;
 
-import io.steadytail.protocol.map.Member;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Whom a replica catches up from, under the fence that it has taken.
@@ -13,30 +11,10 @@ import java.util.TreeMap;
  * @param trustees by node, the lives of the peers that were sealed against this replica until its
  *     own fence ended their seal. Its earlier lives voted only before that seal, so any one of them
  *     is source enough, for as long as that very process is whole and nobody else has started
- * @param laggard the source that was far slower than the other to save the term, or {@code
- *     Member.NONE}
  */
 record Plan(
     List<Integer> sources,
     long rank,
     boolean throughSeal,
     List<Integer> setAside,
-    Map<Integer, Long> trustees,
-    int laggard) {
-  Plan(
-      List<Integer> sources,
-      long rank,
-      boolean throughSeal,
-      List<Integer> setAside,
-      Map<Integer, Long> trustees) {
-    this(sources, rank, throughSeal, setAside, trustees, Member.NONE);
-  }
-
-  /** Only to steer by. Answers are judged by the whole plan. */
-  Plan withoutLaggard() {
-    Map<Integer, Long> prompt = new TreeMap<>(trustees);
-    prompt.remove(laggard);
-    List<Integer> others = sources.stream().filter(node -> node != laggard).toList();
-    return new Plan(others, rank, throughSeal, setAside, prompt);
-  }
-}
+    Map<Integer, Long> trustees) {}

@@ -9,7 +9,7 @@ import io.steadytail.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Reads are served as the node returns. An open bug: not while the others seal it out. */
+/** An open bug: reads are refused while a node catches up beside one whose disk is slow. */
 class RestartBesideASlowDiskTest {
   /** A commit takes four operations, and so a second. */
   private static final long SLOW_NANOS = 250_000_000;
@@ -28,13 +28,12 @@ class RestartBesideASlowDiskTest {
 
     centre.node(2).stop();
     centre.runFor(2);
-    List<Operation> whileStopping = failedReads(load);
     centre.node(2).start();
     centre.runFor(20);
 
-    assertThat(failedReads(load)).as("as it returns").isEmpty();
-    assertThat(whileStopping).allMatch(read -> read.toString().contains("node-2 is catching up"));
-    KnownBug.expectFailure("node-2 is catching up", () -> assertThat(whileStopping).isEmpty());
+    List<Operation> failed = failedReads(load);
+    assertThat(failed).allMatch(read -> read.toString().contains("node-2 is catching up"));
+    KnownBug.expectFailure("node-2 is catching up", () -> assertThat(failed).isEmpty());
     centre.node(1).shardDisk.latency(20_000, 400_000);
     centre.awaitHealthy();
     load.finish();
