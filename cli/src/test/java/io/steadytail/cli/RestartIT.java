@@ -107,7 +107,7 @@ class RestartIT {
     awaitInLogOfNodeZero("belongs to another cluster");
     ProcessHandle.of(cluster.pid(0)).ifPresent(ending -> ending.onExit().join());
     Shell.run("rm", "-r", cluster.folder(0)).succeeded();
-    startAllAndVouchForRestarts();
+    cluster.startAllAndVouchForRestarts();
     expect(KEYS, "own");
   }
 
@@ -131,22 +131,9 @@ class RestartIT {
     for (int key = 0; key < 4; key++) {
       assertThat(cluster.redis(key % 2 * 2, "get", key)).startsWith("REFUSED");
     }
-    startAllAndVouchForRestarts();
+    cluster.startAllAndVouchForRestarts();
     cluster.kill(1);
     expect(KEYS, "new");
-  }
-
-  /** Beside node 0's lost disk, a node that has restarted could be a snapshot. */
-  private void startAllAndVouchForRestarts() throws Exception {
-    assertThat(cluster.run("up", "--port", cluster.port).failed())
-        .contains("restarted, and the only disk", "this loses nothing");
-    // A command covers only the partitions that have come to ask for it.
-    Shell.eventually(
-        () -> {
-          cluster.run("accept-loss", "--yes", "node-0", "node-1", "node-2");
-          return cluster.run("status").succeeded();
-        });
-    cluster.awaitHealthy();
   }
 
   private void awaitInLogOfNodeZero(String text) throws Exception {

@@ -52,8 +52,7 @@ class ReleasedDataTest {
 
       cluster.run("down").succeeded();
       Files.move(cluster.folder(2).resolve("shard-0"), dir.resolve("lost"));
-      cluster.run("up").succeeded();
-      cluster.awaitHealthy();
+      cluster.startAllAndVouchForRestarts();
       checkContents(port, rides);
     }
   }
@@ -76,8 +75,7 @@ class ReleasedDataTest {
 
       cluster.run("down").succeeded();
       Files.move(cluster.folder(2).resolve("shard-0"), dir.resolve("lost"));
-      cluster.run("up").succeeded();
-      cluster.awaitHealthy();
+      cluster.startAllAndVouchForRestarts();
       checkContents(port, 41);
       checkCollections(port);
     }

@@ -9,6 +9,7 @@ import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimDisk.Snapshot;
+import java.util.List;
 
 /** Starts from empty and old disks (R4, R5). */
 class CatchUpScenariosTest extends Scene {
@@ -90,7 +91,13 @@ class CatchUpScenariosTest extends Scene {
   void anAcknowledgementFromAWipedDiskCountsNoMore() {
     stopRepair();
     Operation put = acknowledgedOnlyBy(a);
+    // Peers that redial late leave it out again, and only the repair would tell it so.
+    Gate rejoining = stop(Gate.exchange(_ -> true)).from(a);
     wipe(a);
+    for (SimNode peer : List.of(b, c)) {
+      stop(PeerMessage.Pong.class).from(a).to(peer).awaitCatch().deliver();
+    }
+    rejoining.deliver();
     awaitWhole(a);
 
     assertOneMoreCopyIsNotEnough(put, c, a, b);

@@ -71,6 +71,21 @@ public final class TestCluster implements AutoCloseable {
     return run(join(new Object[] {"up", "--port", port}, options)).succeeded();
   }
 
+  /** Beside a lost disk, a node that has restarted could be a snapshot. */
+  public void startAllAndVouchForRestarts() throws Exception {
+    String said = run("up").failed();
+    if (!said.contains("restarted, and the only disk") || !said.contains("this loses nothing")) {
+      throw new AssertionError(said);
+    }
+    // A command covers only the partitions that have come to ask for it.
+    Shell.eventually(
+        () -> {
+          run("accept-loss", "--yes", "node-0", "node-1", "node-2");
+          return run("status").succeeded();
+        });
+    awaitHealthy();
+  }
+
   public void awaitHealthy() throws InterruptedException {
     while (!run("status", "--json").output().matches("(?s).*\"healthy\" ?: true.*")) {
       Thread.sleep(200);
