@@ -60,8 +60,22 @@ The fleet's error is that of [the hiccup](bugs/one-late-store-refuses-writes.md)
 ## Left to try
 
 - A cheaper start, as from an archive of loaded classes.
-- A forecast for a conditional write that does not take one late reply for every step.
-- Keeping a key's first proposer through a swap. It is chosen among the voters, so it can change twice in a move that does not involve it.
 - Reads [beside a slow disk](bugs/restart-beside-a-slow-disk.md#a-disk-that-is-slow-but-not-left-out).
 
 At d0b0acb7, on 15 cores of its own, `rolling` with seed 40417 failed 7 of 1,058,884 requests, all of them conditional writes. The clients of 0.4.0 failed 9 more. No answer was wrong.
+
+## After two more fixes
+
+[Rival proposers now take turns](bugs/rivals-void-each-other.md), and [a stall is not taken for a growing queue](bugs/zone-restart-refuses-writes.md). **`rolling` with seed 40417 still failed,** in its one run, at 4344df92.
+It had 12 cores, shared them with a build and some tests for most of the time, and the machine's load was about 50. So it does not compare with the run above. `lifecycle` was not run.
+
+| Failed in the upgrade | Which |
+|---|---|
+| 15 | Conditional writes, all while at least four of the six nodes ran 0.4.0 |
+| 6 | Conditional writes of one key, in the five seconds after the last zone of 0.4.0 began to stop: "an earlier write of the key may yet take effect". No write of it had failed, and the next plain one freed it |
+| 149 | Requests of 0.4.0's own clients. Most of those that were logged came from its forecast |
+
+No answer was wrong. The six come from a reservation that a seal stranded, but the record does not show whose it was.
+One way is known: a coordinator ends before it has released a third proposal, as that of a stopping node may. `norOneWhoseCoordinatorEndsJustAfterItsPutIsSaved` is expected to fail.
+
+A busy key's write may also wait for its client's earlier request, and each of the two for the round before its own. So it needs up to four rounds where a quiet key's needs one. `StallsTest.aBusyKeyIsServedWhereverAQuietOneIs` is expected to fail.

@@ -10,6 +10,7 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -257,6 +258,19 @@ class LaterWriteScenariosTest extends Scene {
     pass(2000);
 
     assertTakeIsSaved();
+  }
+
+  /** An open bug: a coordinator that ends takes with it the releases that it had yet to send. */
+  @Scenario
+  void norOneWhoseCoordinatorEndsJustAfterItsPutIsSaved() throws Exception {
+    Gate stores = raiseCAndKeepValuesFromIt();
+    putBelowTheProposalOfC().crash();
+    saved(startPut(blindTo(c, Duration.ZERO)));
+    sealOutA();
+    stores.lift();
+    Operation take = take(blindTo(a, Duration.ZERO));
+
+    KnownBug.expectFailure("may yet take effect", () -> saved(take));
   }
 
   /** A datagram may pass a release that is stuck on its stream. */
