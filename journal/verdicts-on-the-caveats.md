@@ -3,6 +3,7 @@
 The documents and journal of 0.4.0 held these, most as "not promised". Each was judged again for 0.5.0.
 "No fix" is shown by two histories that look the same to every node, of which the first must be served.
 A checker (a model) who wrote none of the arguments read them against the code. It found flaws in ten, which were then fixed, wholly or in part.
+A second one checked the arguments that came with those fixes, and left a verdict on each page. It showed three gaps in the simulator, which are under "Fixed in part".
 
 ## Fixed
 
@@ -21,16 +22,13 @@ A checker (a model) who wrote none of the arguments read them against the code. 
 | A write in a switch is seen on the old cluster only | [No round passes a closed gate](bugs/write-lands-on-the-old-cluster-after-a-switch.md) |
 | The feed's cursor covers lines that are still in a pipe | [It waits](bugs/cursor-passes-undelivered-lines.md) |
 | Redisson's locks can't be released | [They can't be taken](bugs/lock-that-cannot-be-released.md), with the scripts of 4.8.0 |
-| One snapshot goes unnoticed beside a lost disk, or revives former members | [A restart beside a lost disk waits](bugs/snapshot-beside-a-lost-disk.md) |
 | The lease's two gaps | [Both are closed](bugs/split-at-a-commit.md) |
-| Stale seeds lead a new node into another cluster of its name | [It waits](bugs/wrong-cluster.md#stale-seeds-beside-a-silent-cluster) |
 | A clone's original serves old values by proxy | [Only the holder's process counts](bugs/clone-beside-a-proxy.md) |
 | A rename loses both names | [Control files are saved in place](bugs/rename-loses-both-names.md) |
 | A folder has a ledger but no `origin` | [It counts as a copy](bugs/ledger-without-origin.md) |
 | A conditional write applies twice across a loss | [It ends uncertain](bugs/repeat-across-a-loss.md) |
 | Two clocks that are fast in turn expire a value early | [A setting voids the proof](bugs/clocks-fast-in-turn.md) |
 | `import` misses concurrent writes in silence | [It fails](bugs/import-misses-writes.md) |
-| A switch opens its source beside a promoted standby | [It leaves it closed](bugs/switch-misses-a-promotion.md) |
 
 ## Fixed in part
 
@@ -38,9 +36,12 @@ Each remainder is a [known issue](../docs/known-issues.md).
 
 | Caveat | What is left |
 |---|---|
-| [A backup written into the existing files](bugs/restores-in-place.md) | One from the last second before a crash, or one that skips `beat` and `origin`. A synced new file in every commit took 2.5 times as long in a script, and was not built |
+| [A backup written into the existing files](bugs/restores-in-place.md) | One from the last second before a crash, or one that skips `beat` and `origin`. A synced new file in every commit took 2.5 times as long in a script, and was not built. The second has a cure left to try |
 | [An extended key is absent on a standby](bugs/extended-life-is-absent-on-a-standby.md) | A backup or a feed of the standby still ends its life. A cure is left to try |
-| [An accepted loss takes the role](bugs/loss-takes-the-role.md) | Disks that show neither a role nor a mirror. To close those too, every cluster would need `standby open` after such a loss |
+| [An accepted loss takes the role](bugs/loss-takes-the-role.md) | Disks that show neither a role nor a mirror. To close those too, every cluster would need `standby open` after such a loss. A copy from after a mirror's hold ran out has a cure left to try |
+| [One snapshot goes unnoticed beside a lost disk, or revives former members](bugs/snapshot-beside-a-lost-disk.md) | A snapshot from just before the lost node came back from being left out. A cure is left to try |
+| [Stale seeds lead a new node into another cluster of its name](bugs/wrong-cluster.md#stale-seeds-beside-a-silent-cluster) | The other cluster lists the addresses of the node's good seeds. A cure is left to try |
+| [A switch opens its source beside a promoted standby](bugs/switch-misses-a-promotion.md) | It stalls after its last look. [A cure is left to try](bugs/killed-switch-leaves-the-source-closed.md) |
 
 ## Not a bug
 
@@ -52,6 +53,8 @@ Each remainder is a [known issue](../docs/known-issues.md).
 | A pipeline orders neither different keys nor two reads | The commands overlap, so either order is linearizable. Ordering them would make each write wait for the last one's sync |
 | `--once` ends before an expiry's event | It promises the writes from before its start, and each `put` has its expiry |
 | `import` and `restore` keep keys that their input lacks | Such a key can't be told from one that an application wrote |
+| `import` skips other types | The store has none of them, and the command counts those keys |
+| Hard links are no copy of a folder | They are the same files. The upgrade's steps say so |
 
 ## No fix is possible
 
@@ -60,7 +63,8 @@ Each has a line in [the guarantees](../docs/guarantees.md).
 | Caveat | What must be served | What looks the same |
 |---|---|---|
 | [Snapshots of all running copies go unnoticed](old-copies.md#what-no-store-can-cure) | All running replicas lose power at one moment. | Their volumes are snapshotted then, take writes, and are put back |
-| Two snapshots go unnoticed, if they are from the last seconds that the third node saw | Two nodes lose power while the third is cut off | They take writes, and are both put back |
+| Two snapshots go unnoticed, unless the third node has seen one go further | Two nodes lose power while the third is cut off | They take writes, and are both put back |
+| [Two snapshots revive former members](rival-members.md#no-design-cures-the-rest) | Two nodes restart, out of reach of all but the third | The three were replaced meanwhile, and two were put back |
 | A new node joins another cluster of its name, if none of its seeds is in its own | It is meant for the cluster of its seeds | It is meant for the other |
 | A purged key returns beside a wiped partner | There was no delete. One node lost power, and its partner was wiped | There was one, and the node was put back to before it |
 | A folder has neither `origin` nor a ledger, and all its times are new | 0.2.0 has just left it, or 0.4.0 adopted it | It is a restored copy |
@@ -75,6 +79,7 @@ Each has a line in [the guarantees](../docs/guarantees.md).
 | Cluster clients reorder unawaited commands | Two clients send B, and then A | One sends A and then B, on two connections |
 | Frameworks hide errors | Nothing: without a quorum, "OK" is false | Every error, close or timeout is discarded alike |
 | Two clocks that are wrong at once expire a value early | Two clocks agree, and the third is wrong | The third is right |
+| A clock that is a little fast lengthens a life | The clocks agree, and a message is slow one way | One is fast by that delay. The margin of 200 ms is a choice: a smaller one refuses more |
 | A disk ignores syncs | An honest disk | Until the power fails |
 | A standby is behind, and a promotion loses that | The standby is lost, and the primary goes on | The link is cut, and the primary is then lost |
 | The old primary takes writes before any message reaches it | The standby is lost | It was promoted |

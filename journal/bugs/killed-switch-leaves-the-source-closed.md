@@ -13,3 +13,8 @@ Likewise for two standbys: the operator may promote the old one just after the l
 
 **So it stays.** Run the switch again, or `standby open`. `RoleChangeScenariosTest.theSourceOfASwitchThatWasKilledTakesWritesAgain` is expected to fail.
 A switch that is killed between the demotion and the opening leaves two standbys, until it is run again. `aSwitchThatIsKilledAfterTheDemotionLeavesAPrimary` is expected to fail.
+
+**Checked** by a checker (a model) who did not write it. It is sound while `promote` must always succeed, and the opener only looks at the standby. But the two can be ordered at the standby alone.
+The opener could first raise a mark there, which fails after a promotion. A `promote` that finds the mark would say that the source may be open, and need `--force`. That is left to try.
+
+A switch that gives up has this very race today. If it stalls after its last look, and the operator sees the source closed and promotes, both clusters then take writes (`norDoesOneThatStallsAfterItsLastLook`, expected to fail).

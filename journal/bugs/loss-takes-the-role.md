@@ -42,3 +42,6 @@ A replica that records a forced loss closes its partition by the same rule (`Wri
 **What remains.** Disks that never saw a role or a mirror are those of an ordinary primary, which must open. `aFirstRoleOutlastsEveryDiskThatKnewOfIt` and `forcedCopiesFromBeforeTheFirstMirrorOpenNoSecondPrimary` are expected to fail.
 No node can tell the two apart. To close both would only ask for a second word, `standby open`, from the operator who has just given `--force` or `accept-loss`, and every cluster without a standby would have to give it too.
 A forced copy also opens if its cluster never changed its role, and it was made after a mirror's hold had run out.
+
+**Checked** by a checker (a model) who did not write it. No node can tell the two apart, but that shows only that a cure has a price: closing both is safe. So it stays a known issue.
+The last case has a cure that is left to try. The copy's `role` file still says that a mirror has read the cluster, but `Watermarks.gateInDoubt` asks only the partition's holds.

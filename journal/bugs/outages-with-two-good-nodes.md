@@ -1,6 +1,6 @@
 # Keys wait for one node, although the other two run on sound disks
 
-**Found by** independent testers (models) of the core and of membership. **These three are open.** No answer is wrong, and the keys are served once the node is back or removed.
+**Found by** independent testers (models) of the core and of membership. **These three are open.** No answer is wrong, and the keys are served once the node is back or removed. In the first, a removal also [needs `accept-loss`](snapshot-beside-a-lost-disk.md).
 `KnownOutagesTest` has each as an expected failure.
 
 In each, the two nodes that run see just what they would see in a second history, with one old disk, in which serving gives a wrong answer. One old disk is within the promises, so they must wait.
@@ -31,6 +31,9 @@ C has run throughout, but can't tell a B that was down from one that it could no
 
 That second proof is weaker. It rests on the witness keeping its word only in memory, and on C not judging by how long B was silent. Either change would trust something more: a further node's disk, or the rates of two clocks.
 So this wait is the price of the escrow's design, and the first is the price of surviving an old disk at all.
+
+**Checked** by a checker (a model) who did not write it. Under today's rules, serving in any of the three could give a wrong answer. Only the first is the price of the promises, and the other two follow from how seals work.
+One step is overstated: if C had to hear of each write, a dead node would stop writes only until the seal. But that is seconds at every death, and each write would wait for the slowest node.
 
 ## What has been cured
 

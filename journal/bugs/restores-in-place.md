@@ -69,3 +69,6 @@ Three real nodes stayed healthy through `tar --atime-preserve` before and after 
 - A backup from the last second before a crash passes if it is written in place and the link is left alone (`andSoShouldOneThatLeavesTheLinkAlone`, expected to fail). The first fix noticed some of these, by the touch that also made its false copies.
 - So does a restore in place that skips `beat` and `origin`, if its files get new times, the ledger is put back with them, or `chown -R` runs too.
 - A file system without times of creation has only the touch. There, anything that touches a stopped node's `beat` still makes the folder a copy.
+
+**Checked** by a checker (a model) who did not write it. These are costs, and no proof that nothing can be done. A new file in every commit cures the last second, and the first fix caught some of it at the price of false copies, which lose no data.
+A restore that skips `beat` has a cheap cure that is left to try. That file is then current, so it could hold the store's last durable position, and a store that opens behind it is a copy, whatever its times.

@@ -16,3 +16,6 @@
 
 It is owed every delete. While it spends a minute on a batch, either a key that it holds is deleted and purged, or another key is. The nodes then know only that something was purged, so it must list again.
 To tell more they would have to keep deletes for it. That is what a name does. It costs the nodes memory, so a mere reader can't ask for it.
+
+**Checked** by a checker (a model) who did not write it. It is sound that the nodes can't say which key went, so the `relist` must come. It does not follow that the listing must be thrown away.
+Today such a follower may never get a partition's later keys. Left to try: let it finish, as a backup does, and then list again. A reader that kept the keys which it had given in that listing could also find the deletes itself.

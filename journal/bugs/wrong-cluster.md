@@ -36,3 +36,8 @@ So a dead member keeps no newcomer out, and nor do seeds that wait to join.
 **Cost.** A new node waits, and logs which seed it waits for, if a seed has never been started, or is dead and not written as it advertised itself. Starting that seed, or taking it out of the new node's `seeds`, ends the wait.
 
 **What no store can cure.** If none of its seeds is in its own cluster, the node has just the settings and answers of one that is meant for the other.
+
+**Checked** by a checker (a model) who did not write it. That is sound. It also holds if its own seeds are silent, and the other cluster lists their addresses.
+
+But the fix has a gap, which is open. A listed address is accounted for even if the node's own cluster answers there, as when a dead or removed member's address is used again (`norIfItsOwnSeedHasTheAddressOfADeadMemberOfTheOther`, expected to fail).
+Objecting to such a seed was tried, and was not enough. By reading, `SeedPoll.isBeyondDoubt` settles before its answer has come. Left to try: a new node also waits its second for every seed.

@@ -7,6 +7,7 @@ import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -196,6 +197,23 @@ class WrongClusterTest {
     node.start(seeds.subList(0, 1), List.of());
     centre.runFor(10);
     assertThat(clusterOf(node)).isEqualTo(centre.map().clusterId());
+  }
+
+  /** An open bug: see journal/bugs/wrong-cluster.md. */
+  @Test
+  void norIfItsOwnSeedHasTheAddressOfADeadMemberOfTheOther() throws Exception {
+    centre.found(3);
+    List<Machine> others = otherCluster("staging-");
+    others.getLast().kill();
+    Machine node = centre.build(1).getFirst();
+    centre.network.misroute(node.host, others.getLast().host, centre.node(0).host);
+
+    node.start(others.stream().map(Machine::control).toList(), List.of());
+    centre.runFor(20);
+
+    var stray = others.getFirst().node.map().named(node.name);
+    KnownBug.expectFailure(
+        "in the other cluster", () -> assertThat(stray).as("in the other cluster").isNull());
   }
 
   @Test

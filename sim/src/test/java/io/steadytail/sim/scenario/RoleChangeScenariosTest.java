@@ -126,6 +126,25 @@ class RoleChangeScenariosTest extends StandbyScene {
     assertRefusesWrites(inEast);
   }
 
+  /** An open bug: see journal/bugs/killed-switch-leaves-the-source-closed.md. */
+  @Scenario
+  void norDoesOneThatStallsAfterItsLastLook() throws Exception {
+    Job mirror = markAndMirror();
+    Job swap = swap(east, west);
+    closeAndHideTheCheckpoint(swap);
+    Gate opening = stopOpening(east).from(swap).awaitCatch();
+    assertRefusesWrites(inEast);
+    promote().await();
+    mirror.refusal();
+
+    opening.deliver();
+    swap.refusal();
+
+    done(inWest.put(KEY, 1));
+    KnownBug.expectFailure(
+        "PRIMARY", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED));
+  }
+
   @Scenario
   void aMirrorThatStartsDuringASwitchHasDeletesKept() {
     done(inEast.put(KEY, 1));

@@ -7,6 +7,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -128,6 +129,60 @@ class TrusteeScenariosTest extends Scene {
     assertCWaitsForB();
     assertWaitsAndVouchFor(b, a);
     assertThat(read(a, c, KEY)).isEqualTo(value);
+  }
+
+  /** An open bug: see journal/bugs/snapshot-beside-a-lost-disk.md. */
+  @Scenario
+  void aTrusteesSnapshotIsDoubtedThoughItsPartnerOnlyReservedTheNextTerm() throws Exception {
+    put(KEY);
+    c.crash();
+    awaitSeal(a, b);
+    Gate repair = stopRepair().from(b);
+    Snapshot old = dataOf(a).snapshot();
+    Gate listings = startCUpToItsListing();
+    b.crash();
+    listings.lift();
+    awaitWhole(c);
+    repair.lift();
+
+    expectAUnnoticedBesideAWipedC(old, b::start);
+  }
+
+  /** The same bug. */
+  @Scenario
+  void soIsOneFromBetweenTheReservationAndTheFence() throws Exception {
+    put(KEY);
+    c.crash();
+    awaitSeal(a, b);
+    Gate repair = stopRepair().from(b);
+    Gate listings = startCUpToItsListing();
+    Snapshot old = dataOf(a).snapshot();
+    listings.deliver();
+    awaitWhole(c);
+    Gate apart = stop(PeerMessage.class).across(b);
+    pass(20);
+    repair.lift();
+
+    expectAUnnoticedBesideAWipedC(old, apart::lift);
+  }
+
+  private void expectAUnnoticedBesideAWipedC(Snapshot ofA, Runnable returnOfB) throws Exception {
+    String written = putMissing(b, KEY);
+    a.crash();
+    c.crash();
+    dataOf(a).rollBack(ofA);
+    dataOf(c).wipeAllBut(SpareMap.FILE);
+    returnOfB.run();
+    a.start();
+    c.start();
+    awaitVoteOrDemand(a);
+    pass(1000);
+
+    cluster.history().excuseLoss(KEY);
+    boolean votesWithout = a.isWhole() && !written.equals(valueOn(a, KEY));
+    KnownBug.expectFailure(
+        "votes without the write",
+        () -> assertThat(votesWithout).as("votes without the write").isFalse());
   }
 
   @Scenario
