@@ -11,3 +11,5 @@
 **Test.** `FolderMoveTest.aCopyIsOnItsDiskOnceItIsAdoptedOrStarted`, which failed without the fix.
 
 **Cost.** Both wait until the copy is written.
+
+**A mistake on the way.** The first form also synced the file `lock`. Closing it gave up the process's lock, so `node hand-over` accepted a running node's folder. `HandOverIT` caught that.

@@ -126,7 +126,8 @@ final class DataFolder implements AutoCloseable {
   private static void syncWithContents(Path folder) throws IOException {
     try (var entries = Files.newDirectoryStream(folder, Files::isReadable)) {
       for (Path entry : entries) {
-        if (Files.isRegularFile(entry)) {
+        // Closing any descriptor of the lock's file would give the lock up.
+        if (Files.isRegularFile(entry) && !entry.endsWith(LOCK)) {
           Origin.sync(entry);
         } else if (String.valueOf(entry.getFileName()).matches(CONTROL + "|shard-[0-9]+")) {
           syncWithContents(entry);
