@@ -31,7 +31,7 @@ final class Beat {
   static void renew(Path folder) throws IOException {
     Path draft = folder.resolve(FILE + ".new");
     Files.deleteIfExists(draft);
-    long millis = madeAtMillis(FileTimes.read(Files.createFile(draft))) - OFFSET_MILLIS;
+    long millis = modifiedMillisFor(FileTimes.read(Files.createFile(draft)));
     try {
       Files.writeString(draft, millis + "\n");
     } catch (IOException _) {
@@ -53,12 +53,17 @@ final class Beat {
   }
 
   static boolean fits(FileTimes times) {
-    long expected = madeAtMillis(times) - OFFSET_MILLIS;
+    long expected = modifiedMillisFor(times);
     long found = NANOSECONDS.toMillis(times.modified());
     // A tool that puts a time of access back may round the other time down to a second.
     return times.hasCreation()
         ? found == expected || found == expected - expected % 1000
         : Math.abs(found - expected) < RENAME_MILLIS;
+  }
+
+  /** Never a whole second, which would pass for the rounded time of a later one. */
+  static long modifiedMillisFor(FileTimes times) {
+    return (madeAtMillis(times) - OFFSET_MILLIS) | 1;
   }
 
   private static long madeAtMillis(FileTimes times) {

@@ -106,6 +106,18 @@ class OriginTest {
   }
 
   @Test
+  void aBeatThatWasMadeOnAWholeSecondDoesNotFitTheNext() {
+    long second = TimeUnit.DAYS.toNanos(100);
+    long later = second + TimeUnit.MILLISECONDS.toNanos(999);
+    long set =
+        TimeUnit.MILLISECONDS.toNanos(
+            Beat.modifiedMillisFor(new FileTimes(second, second, second)));
+
+    assertThat(Beat.fits(new FileTimes(second, set, second))).isTrue();
+    assertThat(Beat.fits(new FileTimes(later, set, later))).isFalse();
+  }
+
+  @Test
   void aMarkThatFailsIsTriedAgain() throws Exception {
     Path obstacle = Files.createDirectories(dir.resolve(Origin.FILE + ".new/obstacle"));
     var marks = new Marks(dir);
