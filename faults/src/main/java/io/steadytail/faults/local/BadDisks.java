@@ -89,7 +89,7 @@ final class BadDisks {
     outages.operator().awaitHealthy();
     outages.operator().stop(nodes, true);
     Folders.delete(nodes.getFirst().folder());
-    outages.operator().noteLostDisk();
+    outages.operator().noteLostDisk(nodes.getFirst());
     outages.operator().start(nodes);
     outages.operator().vouchForRestarts();
     outages.pause(10_000);

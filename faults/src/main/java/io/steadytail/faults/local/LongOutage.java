@@ -91,7 +91,7 @@ final class LongOutage {
       down.clear();
     } else {
       Folders.delete(victim.folder());
-      operator.noteLostDisk();
+      operator.noteLostDisk(victim);
       if (blow != Blow.WIPE) {
         Folders.replace(victim.folder(), victim.file("sealed"));
       }

@@ -145,7 +145,7 @@ public final class Nemesis {
     // With all nodes down together, the others can't have noticed what this one had.
     List<Server> stopped = random.nextInt(4) == 0 ? cluster.members() : List.of(node);
     operator.stop(stopped, true);
-    operator.noteLostDisk();
+    operator.noteLostDisk(node);
     String detail = "";
     if (fault == Fault.WIPE) {
       Folders.delete(node.folder());
@@ -243,7 +243,7 @@ public final class Nemesis {
     Server node = operator.spare(random);
     recorder.note(Note.Kind.FAULT, "LOSE " + node);
     operator.stop(List.of(node), true);
-    operator.noteLostDisk();
+    operator.noteLostDisk(node);
     operator.remove(node);
     perhapsAnOutage();
     cluster.start(node);

@@ -5,7 +5,11 @@ import io.steadytail.faults.history.Recorder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,7 +30,8 @@ public final class Operator {
 
   private final LocalCluster cluster;
   private final Recorder recorder;
-  private boolean diskIsLost;
+  private final Set<Server> lostDisks = new HashSet<>();
+  private final Map<Server, Integer> startsWhenHealthy = new HashMap<>();
   private boolean hasAcceptedLoss;
 
   public Operator(LocalCluster cluster, Recorder recorder) {
@@ -49,11 +54,18 @@ public final class Operator {
   }
 
   /**
-   * Until the cluster is healthy again, a restart may make it ask for {@code accept-loss}. The
-   * guarantees say that this loses no write, which the record must still show.
+   * Until the cluster is healthy again, another node's restart may make it ask for {@code
+   * accept-loss}. The guarantees say that this loses no write, which the record must still show.
    */
-  void noteLostDisk() {
-    diskIsLost = true;
+  void noteLostDisk(Server node) {
+    lostDisks.add(node);
+  }
+
+  private boolean hasRestartBesideALostDisk() {
+    return !lostDisks.isEmpty()
+        && cluster.members().stream()
+            .filter(node -> !lostDisks.contains(node))
+            .anyMatch(node -> node.starts() > startsWhenHealthy.getOrDefault(node, 1));
   }
 
   void vouchForRestarts() throws IOException, InterruptedException {
@@ -114,7 +126,8 @@ public final class Operator {
               "%d nodes healthy after %.1f s"
                   .formatted(serving.size(), (recorder.now() - start) / 1e9));
           cluster.publish();
-          diskIsLost = false;
+          lostDisks.clear();
+          cluster.members().forEach(node -> startsWhenHealthy.put(node, node.starts()));
           return;
         }
         last =
@@ -123,7 +136,7 @@ public final class Operator {
                 + status.path("movesLeft")
                 + " moves left, "
                 + status.path("problems");
-        if (diskIsLost) {
+        if (hasRestartBesideALostDisk()) {
           takeAdviceOnLostDisk(status.path("problems").toString());
         }
       } catch (IOException e) {

@@ -91,6 +91,6 @@ record Recoveries(Outages outages) {
     Thread.sleep(5_000);
     operator.acceptLoss("--force " + first + " " + second);
     // Other partitions have lost only one of the two.
-    operator.noteLostDisk();
+    List.of(first, second).forEach(operator::noteLostDisk);
   }
 }

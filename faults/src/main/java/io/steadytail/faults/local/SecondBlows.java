@@ -50,7 +50,7 @@ record SecondBlows(Outages outages) {
     }
     stopped.awaitEnd();
     operator.stop(List.of(rolledBack), true);
-    operator.noteLostDisk();
+    operator.noteLostDisk(rolledBack);
     Folders.replace(rolledBack.folder(), rolledBack.file("tangled"));
     for (Server node : nodes) {
       if (node != second && !node.isRunning()) {

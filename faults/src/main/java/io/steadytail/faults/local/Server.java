@@ -24,6 +24,7 @@ public final class Server {
   private Path folder;
   private Path build;
   private @Nullable Process process;
+  private int starts;
 
   Server(String name, int zone, int port, Path dir, Path build) {
     this(name, name, zone, port, 1 + port % 2, dir, build);
@@ -127,7 +128,12 @@ public final class Server {
     signal("CONT");
   }
 
+  int starts() {
+    return starts;
+  }
+
   void start(List<String> command) throws IOException {
+    starts++;
     process =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
