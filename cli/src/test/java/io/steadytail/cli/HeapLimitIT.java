@@ -33,6 +33,16 @@ class HeapLimitIT {
           .concat("QUIT\r\n")
           .getBytes(US_ASCII);
 
+  @Test
+  void aSmallNodesHeapHasAHardLimit() {
+    String options = "STEADYTAIL_JAVA_OPTS=-XX:+PrintFlagsFinal -XX:-AlwaysPreTouch";
+    String flags = Shell.run("env", options, Shell.STEADYTAIL, "server", "--help").succeeded();
+
+    assertThat(Pattern.compile(" MaxHeapSize += (\\d+)").matcher(flags).results())
+        .singleElement()
+        .matches(flag -> Long.parseLong(flag.group(1)) <= 4L << 30);
+  }
+
   /** Unlike {@code FloodTest}, it leaves the heap free to grow. */
   @Test
   @Timeout(300)

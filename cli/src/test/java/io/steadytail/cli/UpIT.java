@@ -101,13 +101,7 @@ class UpIT {
       assertThat(cluster.redis(0, "set", "a", "b")).isEqualTo("OK");
       assertThat(cluster.redis(2, "get", "a")).isEqualTo("b");
     }
-    Path sample = scratch.resolve("deploy/steadytail.conf");
-    assertThat(
-            Shell.run(scratch.resolve("bin/steadytail"), "server", "--check", "--config", sample)
-                .failed())
-        .as("it lacks only its certificates")
-        .contains("name = node-a")
-        .containsPattern("ca.pem.*$");
+    checkTheSampleConfig(scratch.resolve("bin/steadytail"), scratch.resolve("deploy"));
     try (var files = Files.walk(scratch)) {
       for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
         assertThat(LINK.matcher(Files.readString(page)).results())
@@ -115,6 +109,21 @@ class UpIT {
             .allSatisfy(link -> assertThat(page.resolveSibling(link.group(1))).exists());
       }
     }
+  }
+
+  /** With the files that docs/security.md makes for it. */
+  private static void checkTheSampleConfig(Path program, Path deploy) {
+    Shell.run(program, "certs", "--out", deploy, "node-a=node-a.example.com").succeeded();
+    Shell.run(
+            program,
+            "user",
+            "ops",
+            "admin",
+            "--users=" + deploy.resolve("users"),
+            "--password-file=" + deploy.resolve("ops.password"))
+        .succeeded();
+    Shell.run(program, "server", "--check", "--config", deploy.resolve("steadytail.conf"))
+        .succeeded();
   }
 
   private static Shell serve(TestCluster cluster, int node) {

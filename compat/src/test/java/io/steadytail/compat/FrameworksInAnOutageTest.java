@@ -91,6 +91,9 @@ class FrameworksInAnOutageTest {
   void djangoDoesNotTakeARefusalForAMissingSession() throws Exception {
     String script = "clients/django_session.py";
     String key = eventually(() -> Shell.run("/usr/bin/python3", script, cluster.port).succeeded());
+    assertThat(Shell.run("/usr/bin/python3", script, cluster.port, key).succeeded())
+        .as("before the outage")
+        .isNotEqualTo("nobody");
     try (var _ = Outage.begin(cluster)) {
       String user = Shell.run("/usr/bin/python3", script, cluster.port, key).output();
       KnownBug.expectFailure(

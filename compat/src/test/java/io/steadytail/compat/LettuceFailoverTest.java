@@ -25,6 +25,7 @@ class LettuceFailoverTest {
           () -> {
             for (int round = 0; round < 10; round++) {
               List<Long> counts = countThroughAFailover(cluster);
+              assertThat(counts).as("a lost increment looks overtaken too").doesNotHaveDuplicates();
               long overtaken =
                   IntStream.range(1, counts.size())
                       .filter(i -> counts.get(i) < counts.get(i - 1))

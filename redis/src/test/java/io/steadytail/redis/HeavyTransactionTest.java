@@ -64,6 +64,7 @@ class HeavyTransactionTest {
     var took = Duration.ofNanos(thread.getCurrentThreadCpuTime() - before);
 
     assertThat(applied.answers()).allMatch(Answer::isDone);
+    assertThat(took).as("far more than the bug's 0.4 s").isLessThan(Duration.ofSeconds(10));
     KnownBug.expectFailure(
         "CPU time", () -> assertThat(took).as("CPU time").isLessThan(Duration.ofMillis(5)));
   }

@@ -32,13 +32,18 @@ class PiledAnswersTest {
   @Test
   void clientsWhoseEchoesPileUpBehindASlowKeyStayOpen() throws Exception {
     List<Client> crowd = pileUpEchoesAnd("");
+    long served = 0;
     server.onLoop(() -> server.store.hold(false));
     for (Client each : crowd) {
       each.reply();
-      assertThat(each.replies(ECHOES))
-          .allMatch(echo -> echo.equals(TEXT) || echo.startsWith("-REFUSED"));
+      List<String> echoes = each.replies(ECHOES);
+      assertThat(echoes).allMatch(echo -> echo.equals(TEXT) || echo.startsWith("-REFUSED"));
       assertThat(each.reply()).isEqualTo("+OK");
+      served += echoes.stream().filter(TEXT::equals).count();
     }
+    assertThat(served * TEXT.length())
+        .as("a fair part of the 48 MiB that may pile up")
+        .isGreaterThan(16 << 20);
   }
 
   @Test
@@ -60,6 +65,7 @@ class PiledAnswersTest {
   })
   void otherAnswersJoinThePileOnlyIfTheyTellOfAChange(String command, boolean refused)
       throws Exception {
+    server.loop.execute(() -> server.front.setPatience(Duration.ofMillis(1)));
     List<Client> crowd = pileUpEchoesAnd(command + "\r\n");
     server.onLoop(() -> server.store.hold(false));
 
@@ -72,7 +78,6 @@ class PiledAnswersTest {
 
   private List<Client> pileUpEchoesAnd(String more) throws Exception {
     server.onLoop(() -> server.store.hold(true));
-    server.loop.execute(() -> server.front.setPatience(Duration.ofMillis(1)));
     String echoes = Client.framed("ECHO", TEXT).repeat(ECHOES);
     List<Client> crowd = new ArrayList<>();
     for (int i = 0; i < CLIENTS; i++) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -124,6 +125,22 @@ class FileLedgerTest {
 
     assertThat(written.wasPutBackAfter(0)).isFalse();
     assertThat(written.wasSetBackFrom(100)).isFalse();
+  }
+
+  /** No test can set the kernel's clock, so the writes before the setting are dated ahead. */
+  @Test
+  void norDoWritesThatSeemOlderThanThoseInTheLedger() throws Exception {
+    folder.provenance();
+    run();
+    for (String name : List.of("manifest-a", "log-1")) {
+      Files.setLastModifiedTime(
+          shard.resolve(name), FileTime.from(Instant.now().plusSeconds(3600)));
+    }
+    mark();
+
+    run();
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
   }
 
   @Test
@@ -372,8 +389,7 @@ class FileLedgerTest {
     restoreFromTheLastSecond();
 
     Provenance found = folder.provenance();
-    KnownBug.expectFailure(
-        "noticed", () -> assertThat(found).as("noticed").isEqualTo(Provenance.COPIED));
+    KnownBug.expectFailure("but was: OWN", () -> assertThat(found).isEqualTo(Provenance.COPIED));
   }
 
   @Test

@@ -44,6 +44,7 @@ class MemoryPlanTest {
     MemoryPlan plan = new MemoryPlan(GIB, GIB).fittedTo(2 * GIB, GIB / 2, 4);
     long free = 2 * GIB - GIB / 2 - (192 << 20) - plan.cacheBytes() - plan.indexBytes() * 5 / 4;
 
+    assertThat(free).as("it fits without one").isPositive();
     KnownBug.expectFailure(
         "free for a flood",
         () -> assertThat(free).as("free for a flood").isGreaterThanOrEqualTo(GIB));

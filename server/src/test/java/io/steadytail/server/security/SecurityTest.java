@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -218,9 +219,10 @@ class SecurityTest {
     var hashes = new ArrayDeque<Runnable>();
     var check = new PasswordCheck(matcher("write"), null, hashes::add);
     var first = check.authenticate(new Credentials("nobody", "wrong"), HERE);
-    var _ = check.authenticate(new Credentials("matcher", "wrong"), HERE);
+    var second = check.authenticate(new Credentials("matcher", "wrong"), HERE);
     hashes.remove().run();
 
+    assertThat(List.of(first, second)).filteredOn(Future::isDone).hasSize(1);
     KnownBug.expectFailure(
         "the earlier guess", () -> assertThat(first).as("the earlier guess").isDone());
   }
@@ -243,8 +245,8 @@ class SecurityTest {
     hashes.remove().run();
 
     assertThat(welcome.exceptionally(_ -> null).getNow(null))
-        .as("called wrong")
-        .isNotEqualTo(Optional.empty());
+        .as("put off, or given its rights")
+        .isIn(null, Optional.of(Rights.WRITE));
     assertThat(welcome)
         .as("the right password's verdict")
         .isCompletedWithValue(Optional.of(Rights.WRITE));

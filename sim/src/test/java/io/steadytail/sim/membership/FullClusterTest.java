@@ -241,6 +241,7 @@ class FullClusterTest {
     centre.runFor(300);
 
     var problems = centre.status().problems();
+    assertThat(problems).hasSizeLessThan(2);
     KnownBug.expectFailure("node-2's disk is full", () -> assertThat(problems).isEmpty());
     centre.node(2).shardDisk.heal();
     centre.runFor(300);

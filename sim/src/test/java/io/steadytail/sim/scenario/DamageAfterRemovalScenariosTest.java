@@ -124,18 +124,34 @@ class DamageAfterRemovalScenariosTest extends Scene {
     assertEveryPairReads(KEY, null);
   }
 
+  @Scenario
+  void theAdviceAdmitsTheLossThoughTheOthersHaveRestartedToo() {
+    loseBothCopies(c::crash);
+
+    assertThat(status().problems().toString()).doesNotContain("loses nothing");
+    cluster.history().excuseLoss(KEY);
+    acceptLoss(a, b, c);
+    assertHealthy();
+  }
+
   private void loseBothCopies() {
+    loseBothCopies(NOTHING);
+  }
+
+  private void loseBothCopies(Runnable asADies) {
     older = put(KEY);
     pass(100);
     Gate noRepair = stopRepair();
     newest = putMissing(c, KEY);
     putMany("moves it out of the log that a start replays", 40, 500);
     pass(1000);
+    asADies.run();
     a.crash();
     pass(1000); // Once A is left out, a restart puts no disk in doubt.
     Damage.toValue(this, b, KEY);
     restart(b); // Its cache would heal the value.
     noRepair.lift();
+    c.start();
     SimNode spare = cluster.addNode();
     await(spare::hasStarted);
     var removal = cluster.operator().admin().remove(List.of(a.name()));

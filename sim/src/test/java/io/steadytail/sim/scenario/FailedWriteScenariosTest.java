@@ -334,6 +334,7 @@ class FailedWriteScenariosTest extends Scene {
     Operation take = client.change(lookalikeOfManyKeys(), TAKE, SECOND, NOTHING);
 
     KnownBug.expectFailure("may yet take effect", () -> saved(take));
+    assertRefused(take);
   }
 
   @Scenario

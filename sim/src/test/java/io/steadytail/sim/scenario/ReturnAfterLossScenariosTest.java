@@ -250,6 +250,18 @@ class ReturnAfterLossScenariosTest extends Scene {
   }
 
   @Scenario
+  void norDoesOneBeforeItIsLeftOut() {
+    loseWhatAAndBWrote();
+    rollBack(a, missing);
+    restart(b);
+    vouchForRestartsBeside(a, b);
+    awaitWhole(b, c);
+
+    append("new");
+    discardCopyOfA();
+  }
+
+  @Scenario
   void theDiskThatItStoodInForBringsBackNoFailedWrite() {
     loseWhatAAndBWrote();
     Gate repair = stopRepair();
@@ -433,6 +445,20 @@ class ReturnAfterLossScenariosTest extends Scene {
   }
 
   @Scenario
+  void theWordForRestartsBesideItBringsNothingBack() {
+    putKeyToDamage();
+    loseWhatAAndBWrote();
+    List.of(a, b, c).forEach(SimNode::crash);
+    dataOf(a).rollBack(missing);
+    SavedStates.loseAlongWith(this, a, DAMAGED);
+    List.of(a, b, c).forEach(SimNode::start);
+
+    vouchForRestartsBeside(a, b, c);
+
+    assertAIsSetAside();
+  }
+
+  @Scenario
   void soIsOneThatAnsweredASecondLossWhileItWasSetAside() {
     putKeyToDamage();
     loseWhatAAndBWrote();
@@ -480,6 +506,10 @@ class ReturnAfterLossScenariosTest extends Scene {
     List.of(b, c).forEach(SimNode::crash);
     SavedStates.loseAlongWith(this, a, DAMAGED);
     List.of(a, b, c).forEach(SimNode::start);
+    assertAIsSetAside();
+  }
+
+  private void assertAIsSetAside() {
     awaitWhole(b, c);
     pass(2000);
 

@@ -129,6 +129,24 @@ class SealScenariosTest extends Scene {
     assertThat(read(a, b, KEY)).isEqualTo(value);
   }
 
+  /** B's return has ended the seal, so only C's record shows that C holds all writes. */
+  @Scenario
+  void aDiskThatIsLostWhileTheThirdCatchesUpNeedsNoOperator() {
+    b.crash();
+    awaitSeal(a, c);
+    String value = put(KEY);
+    Gate catchUp = stop(Gate.body(Body.Listing.class)).to(b);
+    b.start();
+    catchUp.awaitCatch();
+    wipeShards(a);
+    pass(2000);
+
+    assertThat(a.behind()).noneMatch(copy -> copy.stage() == Stage.WAITING_FOR_OPERATOR);
+    catchUp.lift();
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
+  }
+
   @Scenario
   void aSecondOutageNeedsASealOfItsOwn() {
     c.crash();

@@ -468,11 +468,29 @@ class StandbyScenariosTest extends StandbyScene {
     confirmations.awaitCatch();
 
     swap(east, west).await();
+    List<Version> accepted = east.members().stream().map(this::lastProposal).toList();
     confirmations.deliver();
 
     assertThatThrownBy(() -> done(late)).hasMessageContaining("read-only");
+    assertThat(east.members()).map(this::lastProposal).isEqualTo(accepted);
     pass(500);
     assertThat(done(inEast.get(KEY))).as("on the old cluster").isEqualTo(1);
+  }
+
+  @Scenario
+  void norIsItProposedAfterAClosing() {
+    done(inEast.putHash(KEY, 1));
+    pass(200);
+    Gate confirmations = stop(east, Request.Confirm.class);
+    var _ = inEast.putHash(KEY, 2);
+    confirmations.awaitCatch();
+    regions.start(east, Roles::close).await();
+    Gate proposals = new Gate(east, Gate.body(Body.Accept.class));
+
+    confirmations.deliver();
+    pass(10);
+
+    assertThat(proposals.catches()).isZero();
   }
 
   @Scenario
@@ -489,6 +507,21 @@ class StandbyScenariosTest extends StandbyScene {
     pass(10);
 
     assertThat(east.members()).filteredOn(this::hasProposal).containsOnly(proposer);
+  }
+
+  /** A voter of release 0.4.0 may have accepted it after the closing. */
+  @Scenario
+  void aProposalWhoseVotesArriveAfterTheClosingIsNotAcknowledged() {
+    done(inEast.putHash(KEY, 1));
+    pass(200);
+    Gate votes = new Gate(east, Gate.body(Body.Voted.class));
+    var late = inEast.putHash(KEY, 2);
+    votes.awaitCatch();
+    regions.start(east, Roles::close).await();
+
+    votes.deliver();
+
+    assertThatThrownBy(() -> done(late)).hasMessageContaining("UNCERTAIN");
   }
 
   @Scenario
@@ -654,6 +687,16 @@ class StandbyScenariosTest extends StandbyScene {
 
   @Scenario
   void aPartitionOfTheStandbyThatCannotBeWrittenHoldsUpNoOther() {
+    assertOthersPassStuckWrites(500, 1000);
+  }
+
+  /** These take every place, until they count as stuck. */
+  @Scenario
+  void norDoMoreOfItsWritesThanCanBeUnderWay() {
+    assertOthersPassStuckWrites(1000, 2000);
+  }
+
+  private void assertOthersPassStuckWrites(int keys, int afterMillis) {
     foundWithPartitions(regions.world, 2, 2);
     Job first = markAndMirror();
     int stuck = 1 - west.map().partitionOf(Checkpoint.keyIn(west.map().clusterId()));
@@ -663,11 +706,11 @@ class StandbyScenariosTest extends StandbyScene {
             message ->
                 message instanceof Mirrored(_, Request.Read read)
                     && west.map().partitionOf(read.key()) == stuck);
-    List<String> late = keysIn(stuck).limit(1000).toList();
+    List<String> late = keysIn(stuck).limit(keys).toList();
     first.loop.pause();
     late.forEach(key -> done(inEast.put(key, 1)));
     first.loop.resume();
-    pass(2000);
+    pass(afterMillis);
     writes.awaitCatch();
 
     String other = keysIn(1 - stuck).findFirst().orElseThrow();
@@ -714,9 +757,11 @@ class StandbyScenariosTest extends StandbyScene {
   }
 
   private boolean hasProposal(SimNode node) {
-    return !node.storeOf(0)
-        .newestAccepted(Records.of(0), KEY.getBytes(UTF_8))
-        .equals(Version.ABSENT);
+    return !lastProposal(node).equals(Version.ABSENT);
+  }
+
+  private Version lastProposal(SimNode node) {
+    return node.storeOf(0).newestAccepted(Records.of(0), KEY.getBytes(UTF_8));
   }
 
   private Stream<String> keysIn(int partition) {
