@@ -73,3 +73,10 @@ Another reviewer (a model) read the changes since release 0.4.0. Most come from 
 | `FileLedgerTest`'s backups in place | They failed about once in a thousand runs. A `beat` that was made on a whole second passed for a later one whose time a tool had rounded. Its time is now never a whole second (`OriginTest`) |
 | `OriginTest`, `SimConsumer`, `CrowdedFeedScenariosTest`, `ClocksDisagreeTest`, `ProvenTimeTest`, `CatchUpScenariosTest` | As strict, or stricter |
 | `Operation.endLivesAsAnswered` | Right. It follows an answer only once the true time has passed the expiry |
+
+Of some 620 breaks in `sim/teeth`, 193 were then run, and seven went unnoticed. Three of those have a scenario now. A fourth left the log synced by its commit mark, and was mended.
+These three still go unnoticed:
+
+- R16 roles: a switch that the mirror never saw outranks its closing
+- R11 a replica serves a catch-up although its map names later members
+- R11 a file is renamed again before its name is durable

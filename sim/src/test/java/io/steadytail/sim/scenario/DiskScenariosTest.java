@@ -77,6 +77,7 @@ class DiskScenariosTest extends Scene {
     b.start();
     pass(3000);
 
+    assertThat(a.behind()).singleElement().matches(copy -> copy.knownBad());
     assertRefused(tryRead(a, c, KEY));
     cluster.history().excuseLoss(KEY);
     cluster.operator().acceptLoss(List.of(a, b));
