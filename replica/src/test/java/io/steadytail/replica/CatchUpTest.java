@@ -106,7 +106,11 @@ class CatchUpTest {
 
     assertThat(rig.b.read("fare")).isEqualTo(new Reply.Declined(1, Reply.Reason.CATCHING_UP));
     assertThat(rig.b.behind().nodes()).containsExactly(rig.c.id);
+
+    // B could be a snapshot from before a write that only C also had.
     rig.remove(rig.c);
+    rig.await(() -> rig.b.behind().stage() == Stage.WAITING_FOR_OPERATOR);
+    rig.b.shard.acceptLoss(new LossOrder(1, Set.of(rig.b.id, rig.c.id), Map.of(0, List.of())));
     rig.awaitWhole(rig.b);
   }
 

@@ -34,7 +34,7 @@ public final class AdminClient {
   private static final Duration REMOVAL_PATIENCE = Duration.ofSeconds(60);
 
   /** Several elections' worth, after which the Raft group is taken for lost. */
-  private static final long LEADERLESS_MILLIS = 8000;
+  public static final long LEADERLESS_MILLIS = 8000;
 
   /** Some node has just given its map, so it would be a guess to call them all down. */
   private static final String NO_REPORT =
