@@ -41,3 +41,5 @@ So a dead member keeps no newcomer out, and nor do seeds that wait to join.
 
 But the fix has a gap, which is open. A listed address is accounted for even if the node's own cluster answers there, as when a dead or removed member's address is used again (`norIfItsOwnSeedHasTheAddressOfADeadMemberOfTheOther`, expected to fail).
 Objecting to such a seed was tried, and was not enough. By reading, `SeedPoll.isBeyondDoubt` settles before its answer has come. Left to try: a new node also waits its second for every seed.
+
+The simulator's operator now restarts a new node without a seed that is gone and unlisted, as the log advises. Seed 108 with `--membership` waited for that for ever, after every control folder had been put back to a map without that seed.

@@ -104,7 +104,7 @@ public final class Catalog {
     if (!openings.isEmpty()) {
       openings.add(new Position(openings.removeLast().opening(), sequence));
     }
-    if (2 * unnamed.size() >= OPENINGS_KEPT) {
+    if (openings.size() >= OPENINGS_KEPT && 2 * unnamed.size() >= OPENINGS_KEPT) {
       // Recent ones stay, since a crash may have beaten the saving of a name.
       forget(
           openings.stream()

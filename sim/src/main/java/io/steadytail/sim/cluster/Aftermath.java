@@ -58,6 +58,7 @@ final class Aftermath {
         () -> {
           cluster.operator().removeTheDead();
           replenish();
+          dropStaleSeeds();
           discardWhatIsSetAside();
           if (mayNeedOperator || waitingForOperator().allMatch(this::followsFromOneLoss)) {
             acceptAnyLoss(mayNeedOperator);
@@ -138,6 +139,16 @@ final class Aftermath {
         .filter(client -> !client.isIdle())
         .map(client -> client + " never gets its answer")
         .findFirst();
+  }
+
+  /** Does as such a node's log says. */
+  private void dropStaleSeeds() {
+    for (SimNode node : cluster.members()) {
+      if (node.awaitsAStaleSeed()) {
+        node.crash();
+        node.start();
+      }
+    }
   }
 
   /** Giving up on a node while another drains can leave too few to take the partitions over. */

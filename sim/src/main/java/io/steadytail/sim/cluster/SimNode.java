@@ -59,6 +59,7 @@ public final class SimNode {
   private Provenance files = Provenance.OWN;
   private long clockErrorMillis;
   private int starts;
+  private List<Endpoint> seeds = List.of();
   int id = Member.NONE;
 
   SimNode(SimCluster cluster, String name, String zone, int shards) {
@@ -110,6 +111,7 @@ public final class SimNode {
     }
     cluster.history().note(name + " starts");
     starts++;
+    seeds = cluster.seeds();
     cluster.mishaps.noteStart(this);
     List<Lane> lanes = new ArrayList<>();
     for (SimDisk disk : disks) {
@@ -126,7 +128,7 @@ public final class SimNode {
             zone,
             name,
             PORT,
-            cluster.seeds(),
+            seeds,
             founders,
             plan.engine(),
             plan.replica(),
@@ -315,6 +317,15 @@ public final class SimNode {
   /** Whether its stores are open. */
   public boolean hasStarted() {
     return started;
+  }
+
+  /** Whether it is new, and a seed of its is gone and unlisted, and so could be anyone's. */
+  boolean awaitsAStaleSeed() {
+    return !started
+        && cluster.memberNamed(name) == null
+        && seeds.stream()
+            .filter(seed -> !cluster.seeds().contains(seed))
+            .anyMatch(seed -> cluster.memberNamed(seed.host()) == null);
   }
 
   public int starts() {
