@@ -12,6 +12,10 @@ import io.steadytail.protocol.quorum.Stamp;
 public record Watch(Version version, boolean exists, int era) {
   /** Whether nothing was written between the read and this state. If that can't be known, no. */
   public boolean isStill(Version now, boolean existsNow, int eraNow) {
+    if (Stamp.suggestsALoss(eraNow, era)) {
+      // A conditional write counts on from its base, so it takes the version of one that was lost.
+      return false;
+    }
     if (exists || existsNow) {
       return exists && existsNow && now.equals(version);
     }

@@ -7,6 +7,12 @@ package io.steadytail.protocol.quorum;
  * combine are a quorum, however old the coordinator's map is.
  */
 public record Stamp(int epoch, long fence, int era) {
+  /**
+   * Every loss moves a partition at least so many eras past those of the copies that are left. That
+   * is far more than a request outlasts, and than one holder's era lags behind another's.
+   */
+  public static final int LEAST_LEAP = 1 << 10;
+
   /** Whether two replies may count together (R5, R6 and R7). */
   public boolean combinesWith(Stamp other) {
     return epoch == other.epoch && fence == other.fence && Math.abs(era - other.era) <= 1;
@@ -19,5 +25,15 @@ public record Stamp(int epoch, long fence, int era) {
 
   public static boolean admits(int replicaEra, int storeEra) {
     return storeEra >= replicaEra - 1;
+  }
+
+  /**
+   * Whether the partition may have had a loss since a read (R11). The copies that were left may
+   * have been behind the read, so half a leap counts, and so does a step back.
+   *
+   * @param readEra the lowest among the read's replies
+   */
+  public static boolean suggestsALoss(int replicaEra, int readEra) {
+    return replicaEra - readEra >= LEAST_LEAP / 2 || replicaEra < readEra - 1;
   }
 }

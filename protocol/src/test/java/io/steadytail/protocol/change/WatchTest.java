@@ -10,7 +10,7 @@ class WatchTest {
   private static final Version LATER = new Version(5, 1, 2);
 
   @Test
-  void aValueIsUnchangedOnlyAtItsOwnVersionHoweverLongItWasWatched() {
+  void aValueIsUnchangedOnlyAtItsOwnVersionEvenManyErasLater() {
     var watch = new Watch(FIRST, true, 3);
     assertThat(watch.isStill(FIRST, true, 90)).isTrue();
     assertThat(watch.isStill(LATER, true, 3)).isFalse();
@@ -25,6 +25,17 @@ class WatchTest {
     assertThat(watch.isStill(FIRST, true, 3)).isFalse();
     assertThat(watch.isStill(LATER, false, 3)).isFalse();
     assertThat(watch.isStill(Version.ABSENT, false, 5)).isFalse();
+  }
+
+  @Test
+  void theSameVersionProvesNothingOnceTheErasHaveLeaptOrGoneBack() {
+    for (boolean exists : new boolean[] {true, false}) {
+      var watch = new Watch(LATER, exists, 2000);
+      assertThat(watch.isStill(LATER, exists, 1998)).isFalse();
+      assertThat(watch.isStill(LATER, exists, 1999)).isTrue();
+      assertThat(watch.isStill(LATER, exists, 2511)).isTrue();
+      assertThat(watch.isStill(LATER, exists, 2512)).isFalse();
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.steadytail.replica.peer;
 
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Replication;
+import io.steadytail.protocol.quorum.Stamp;
 import java.util.List;
 
 /**
@@ -30,9 +31,6 @@ public record AcceptedLoss(long mark, List<Position> used) {
 
   /** Eight years' worth, at one a minute. */
   private static final int ERAS_PER_LOSS = 1 << 22;
-
-  /** Far more than a request outlasts, and than one holder's era lags behind another's. */
-  private static final int ERAS_PER_UNCOUNTED_LOSS = 1 << 10;
 
   private static final long COUNTERS_PER_LOSS = 1L << 38;
 
@@ -76,7 +74,7 @@ public record AcceptedLoss(long mark, List<Position> used) {
    * holds such a result has also brought its request's era.
    */
   public static Eras erasAfterUncounted(Eras known) {
-    return Eras.admitting(known.admission() + ERAS_PER_UNCOUNTED_LOSS);
+    return Eras.admitting(known.admission() + Stamp.LEAST_LEAP);
   }
 
   /** The ceiling may have gone with the disks too, and later writes must outrank theirs. */
