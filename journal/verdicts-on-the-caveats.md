@@ -37,11 +37,16 @@ Each remainder is a [known issue](../docs/known-issues.md).
 | Caveat | What is left |
 |---|---|
 | [A backup written into the existing files](bugs/restores-in-place.md) | One from the last second before a crash, or one that skips `beat` and `origin`. A synced new file in every commit took 2.5 times as long in a script, and was not built. The second has a cure left to try |
-| [An extended key is absent on a standby](bugs/extended-life-is-absent-on-a-standby.md) | A backup or a feed of the standby still ends its life. A cure is left to try |
 | [An accepted loss takes the role](bugs/loss-takes-the-role.md) | Disks that show neither a role nor a mirror. To close those too, every cluster would need `standby open` after such a loss. A copy from after a mirror's hold ran out has a cure left to try |
 | [One snapshot goes unnoticed beside a lost disk, or revives former members](bugs/snapshot-beside-a-lost-disk.md) | A snapshot from just before the lost node came back from being left out. A cure is left to try |
 | [Stale seeds lead a new node into another cluster of its name](bugs/wrong-cluster.md#stale-seeds-beside-a-silent-cluster) | The other cluster lists the addresses of the node's good seeds. A cure is left to try |
 | [A switch opens its source beside a promoted standby](bugs/switch-misses-a-promotion.md) | It stalls after its last look. [A cure is left to try](bugs/killed-switch-leaves-the-source-closed.md) |
+
+## Tried and undone
+
+| Caveat | Why it is still a [known issue](../docs/known-issues.md) |
+|---|---|
+| [An extended key is absent on a standby](bugs/extended-life-is-absent-on-a-standby.md) | Letting only the mirror end a life caused two outages. A cure is left to try |
 
 ## Not a bug
 

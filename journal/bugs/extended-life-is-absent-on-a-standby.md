@@ -1,20 +1,38 @@
-# A key whose life was extended was absent from a standby
+# A key whose life was extended is absent from a standby (open)
 
 **Found by** the developer (a model) of the standby, who listed it as a limit. A checker (a model) saw that it is no stale read, since the key was never absent at the source.
 
-**Cause.** The standby expired the value by its own clocks, before the mirror had brought the extension.
+**Cause.** The standby expires the value by its own clocks, before the mirror has brought the extension.
+A promotion makes nothing worse of it: the extension counts as a write that was not mirrored.
 
-**Fix.** The value may be past its expiry, and "absent" may never have been true, so only a refusal is sure to be right. A standby's replicas sweep nothing, and refuse a read of a key whose time is up (`Expiring.awaitsMirror`).
-The feed gives each expiry as a delete, so the mirror ends the doubt either way. So does a promotion, which counts the extension as a write that was not mirrored.
+**Test.** `StandbyScenariosTest.aKeyWhoseLifeIsExtendedStaysInTheStandby` is expected to fail.
 
-**Dropped,** on paper: to compare the expiry with the mirror's checkpoint. That is a key of another partition, and comes no sooner than the delete.
+## Tried and undone: only the mirror ends a life
 
-**Tests.** `StandbyExpiryScenariosTest`.
+In 15c84a57 a standby's replicas swept nothing, and refused a read of a key whose time was up. The feed gives each expiry as a delete, so the mirror was to end the doubt either way.
 
-**Cost.** Reads of a key that really has expired are refused for the mirror's lag, or until the promotion if the source is lost. A scan that meets one fails, so where keys expire all the time, a standby's `DBSIZE` seldom succeeds. Expired values take room while no mirror runs.
+Reads of a key that really had expired were refused for the mirror's lag, and so were scans that met one.
+Backups and feeds still expired the key: when they were refused too, a backup of a standby whose source is lost never ended. So did a mirror that was about to replace it. Other readers were therefore also refused an expiry's tombstone.
 
-## Still open: backups and feeds of a standby
+An independent tester (a model) then showed two outages on real processes.
 
-**Tried:** to refuse background reads too. A backup of a standby whose source is lost then never ends (`aStandbyWhoseSourceIsLostCanBeBackedUp`), and that is how the last copies are saved.
-So those reads still expire the key, as does a mirror that is about to replace it. Other readers are refused until that tombstone is purged. If the mirror is away for those two minutes, they then find the key absent.
-`aBackupOfTheStandbyDoesNotEndALifeForOtherReaders` is expected to fail. Left to try: let the feed give such a value with its expiry, without a read.
+- **A standby that filled with expiring keys never recovered.** After all had expired, 0 of 100 later writes were copied, against 100 to a standby of 0.4.0. Only the mirror's deletes could make room. But with 64 stuck writes, all new ones stand back (`Writes.standsBack`), and the one that keeps trying is a put that needs room.
+- **After a switch, keys that had expired long before were refused.** Named consumers kept the old primary's tombstones. The new primary had purged its own, so its mirror had no delete to bring. At a lag of 0.3 s, 20 of 20 such keys were refused.
+
+`StandbyExpiryScenariosTest` has both: `aStandbyThatFilledWithExpiringKeysGoesOnOnceTheyHaveExpired` and `aKeyThatExpiredBeforeASwitchIsAbsentFromTheNewStandby`. Each failed in 5 of 5 seeds with the change. Without it the second passes. In the first, the values are swept again, but it meets [another stall](#still-open-a-small-index-stays-full-of-tombstones).
+
+Two quick repairs were dropped on paper, and neither was run:
+
+- To let deletes pass stuck puts. Once stuck lines hold 48 MiB, the feed passes over their partitions, and the deletes are never read.
+- To refuse no tombstone. A backup, a feed or the mirror's own write would then bring the wrong answer back at once.
+
+So was a comparison of the expiry with the mirror's checkpoint. That is a key of another partition, and comes no sooner than the delete.
+
+**Left to try.** A standby must get the room of expired keys back without its mirror, and must tell a tombstone that it made as a standby from one that it made as a primary. Their versions don't say.
+It might make none if the feed gave a due value with its expiry, and the mirror replaced one without expiring it.
+
+## Still open: a small index stays full of tombstones
+
+The first scenario's standby has an index of 64 KiB, which 196 of its keys fill. Once they were swept, the mirror wrote more, and the replicas were left with 232, 251 and 243 tombstones. All three stayed full, and purged none in 84 s, with eras of 50 ms.
+The likely cause, which is not confirmed: the mirror's burst of up to 448 writes outruns the room that is kept for copies, so the replicas can't become equal, as a purge needs.
+It is not known whether an index of a real size, or 0.4.0, can stall so. The scenario's last step is expected to fail.

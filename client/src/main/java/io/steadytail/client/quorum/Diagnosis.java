@@ -105,7 +105,7 @@ final class Diagnosis {
       case NOT_UPGRADED ->
           "takes no hashes, sets, scripts or WATCH until 'steadytail upgrade finish' has run";
       case TOO_OLD -> "has an answer that this client is too old for: upgrade the client";
-      case READ_ONLY -> "is read-only (a standby, or closed), so it can't write or expire the key";
+      case READ_ONLY -> "is read-only (a standby, or closed)";
       case FORBIDDEN -> "forbids it";
     };
   }

@@ -3,7 +3,6 @@ package io.steadytail.replica.purge;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
-import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import java.util.List;
@@ -58,9 +57,6 @@ public final class ExpirySweep {
   }
 
   private List<Entry> expired() {
-    if (partition.gate().role() == WriteGate.Role.STANDBY) {
-      return List.of(); // The source may have extended a life. The mirror brings each end (R16).
-    }
     return shard
         .store()
         .expired(partition.id, partition.time.agreedMillis(), KEYS_PER_SLICE)

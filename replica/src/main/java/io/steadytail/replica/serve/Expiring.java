@@ -2,8 +2,6 @@ package io.steadytail.replica.serve;
 
 import io.steadytail.core.Item;
 import io.steadytail.engine.Entry;
-import io.steadytail.protocol.feed.WriteGate;
-import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.partition.Partition;
 
@@ -18,17 +16,6 @@ final class Expiring {
       partition.time.askPeers();
     }
     return due;
-  }
-
-  /**
-   * Whether a reader must not be told of an expiry. A standby's source may have extended the life,
-   * so only the mirror can say that it is over (R16). Background work, such as a backup, must end
-   * without a mirror, and so sees what a promotion would leave.
-   */
-  static boolean awaitsMirror(Partition partition, Entry entry, boolean due, Request.Read read) {
-    return (due || entry.version().isExpiry())
-        && partition.gate().role() == WriteGate.Role.STANDBY
-        && !read.background();
   }
 
   /** A pin is acknowledged before it is durable. None is taken once the value has been expired. */

@@ -111,10 +111,6 @@ final class Votes {
       abstain(link, read);
     } else if (entry != null && Pins.hides(partition, entry, due)) {
       awaitRound(link, partition, read, arrivedNanos);
-    } else if (entry != null
-        && Expiring.awaitsMirror(partition, entry, due, read)
-        && !partition.isOpenTo(link)) {
-      Holdups.decline(link, read.id(), MirrorLink.refusalFor(link));
     } else if (entry != null && due) {
       expire(link, partition, stamp, read, entry, now, arrivedNanos);
     } else if (isToWrite(read)) {

@@ -126,6 +126,11 @@ public record Blueprint(
     return new Blueprint(nodes, maxShards, throughCodecs, cluster, other, engine, scheduler);
   }
 
+  public Blueprint withIndexBytes(long bytes) {
+    EngineSettings bounded = engine.withMemory(engine.cacheBytes(), bytes);
+    return new Blueprint(nodes, maxShards, throughCodecs, cluster, replica, bounded, scheduler);
+  }
+
   public Blueprint withCluster(ClusterSettings settings) {
     return new Blueprint(nodes, maxShards, throughCodecs, settings, replica, engine, scheduler);
   }

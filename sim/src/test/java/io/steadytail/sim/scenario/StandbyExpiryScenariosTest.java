@@ -1,33 +1,23 @@
 package io.steadytail.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.client.standby.Mirror;
 import io.steadytail.client.standby.Roles;
+import io.steadytail.engine.Store;
 import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimConsumer;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** A life ends on the standby's clocks, and only the source knows whether it was extended (R16). */
 class StandbyExpiryScenariosTest extends StandbyScene {
-  @Scenario
-  void aKeyWhoseLifeIsExtendedIsNeverAbsentFromTheStandby() {
-    Job mirror = copyAShortLifeAndPause();
-    done(inEast.put(KEY, 2));
-    pass(20_000);
-    assertRefusesTheRead();
-
-    mirror.loop.resume();
-    regions.awaitCaughtUp(west);
-
-    assertThat(done(inWest.get(KEY))).isEqualTo(2);
-  }
-
   @Scenario
   void aKeyThatHasExpiredAtTheSourceIsAbsentOnceTheMirrorSaysSo() {
     Job mirror = copyAShortLifeAndPause();
@@ -68,32 +58,64 @@ class StandbyExpiryScenariosTest extends StandbyScene {
 
     assertThat(backup.valueOf("lasting")).isNotNull();
     assertThat(backup.valueOf(KEY)).isNull();
-    assertRefusesTheRead();
-  }
-
-  @Scenario
-  void aBackupOfTheStandbyDoesNotEndALifeForOtherReaders() throws Exception {
-    copyAShortLifeAndPause();
-    done(inEast.put(KEY, 2));
-    pass(2000);
-    regions.world.await(west.newConsumer(FeedScenariosTest.QUICK.untilCaughtUp())::hasEnded);
-    pass(20_000);
-
-    int found = done(inWest.get(KEY).exceptionally(refused -> 2));
-
-    KnownBug.expectFailure(
-        "never expired", () -> assertThat(found).as("never expired").isNotEqualTo(Regions.ABSENT));
   }
 
   @Scenario
   void aPromotionEndsTheLivesThatAreOver() {
     loseTheSource();
-    assertRefusesTheRead();
 
     promote().await();
 
     awaitPurge(west);
     assertThat(done(inWest.get(KEY))).isEqualTo(Regions.ABSENT);
+  }
+
+  @Scenario
+  void aStandbyThatFilledWithExpiringKeysGoesOnOnceTheyHaveExpired() throws Exception {
+    foundWithAStandbyIndexOf(64 << 10);
+    markAndMirror();
+    List<String> keys = IntStream.range(0, 500).mapToObj(key -> "long".repeat(60) + key).toList();
+    for (String key : keys) {
+      done(inEast.put(key, 1, 0, new Expiry.After(6000)));
+    }
+    pass(1000);
+    assertThat(west.members())
+        .filteredOn(node -> node.storeOf(0).room(true, false) == Store.Put.INDEX_FULL)
+        .hasSizeGreaterThan(1);
+    pass(7000);
+
+    for (SimNode node : west.members()) {
+      assertThat(keys.stream().map(key -> node.storeOf(0).get(0, key.getBytes(UTF_8))))
+          .as("swept without the mirror")
+          .allMatch(entry -> entry == null || entry.isTombstone());
+    }
+    done(inEast.put(KEY, 2));
+    // An open bug: the replicas are now full of different tombstones, and purge none.
+    KnownBug.expectFailure(
+        "milliseconds to catch up",
+        () -> {
+          regions.awaitCaughtUp(west);
+          assertThat(done(inWest.get(KEY))).isEqualTo(2);
+        });
+  }
+
+  @Scenario
+  void aKeyThatExpiredBeforeASwitchIsAbsentFromTheNewStandby() {
+    markAndMirror();
+    east.newConsumer(FeedScenariosTest.QUICK.named("backup", Duration.ofHours(1)).untilCaughtUp());
+    done(inEast.put(KEY, 1, 0, new Expiry.After(1500)));
+    regions.awaitCaughtUp(west);
+    pass(3000);
+    awaitPurge(west);
+
+    swap(east, west).await();
+    regions.mirror(west, east);
+    regions.awaitCaughtUp(east);
+
+    assertThat(east.members())
+        .as("the backup's name keeps the tombstone")
+        .allMatch(node -> node.storeOf(0).get(0, KEY.getBytes(UTF_8)) != null);
+    assertThat(done(inEast.get(KEY))).isEqualTo(Regions.ABSENT);
   }
 
   private void loseTheSource() {
@@ -109,9 +131,5 @@ class StandbyExpiryScenariosTest extends StandbyScene {
     mirror.loop.pause();
     assertThat(done(inWest.get(KEY))).isEqualTo(1);
     return mirror;
-  }
-
-  private void assertRefusesTheRead() {
-    assertThatThrownBy(() -> done(inWest.get(KEY))).hasMessageContainingAll("REFUSED", "standby");
   }
 }

@@ -31,6 +31,7 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,21 @@ class StandbyScenariosTest extends StandbyScene {
     assertThat(mirror.refusal()).contains("is a primary");
     assertThat(done(inWest.get(KEY))).isEqualTo(2);
     done(inWest.putHash(KEY, 4));
+  }
+
+  @Scenario
+  void aKeyWhoseLifeIsExtendedStaysInTheStandby() throws Exception {
+    Job mirror = markAndMirror();
+    done(inEast.put(KEY, 1, 0, new Expiry.After(1500)));
+    regions.awaitCaughtUp(west);
+    mirror.loop.pause();
+    done(inEast.put(KEY, 1));
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+    pass(2000);
+
+    KnownBug.expectFailure(
+        "never expired",
+        () -> assertThat(done(inWest.get(KEY))).as("never expired at the source").isEqualTo(1));
   }
 
   @Scenario
@@ -89,9 +105,6 @@ class StandbyScenariosTest extends StandbyScene {
     giveHalfAnHour();
     long extendedMillis = regions.world.wallMillis();
     assertThat(done(inWest.get(KEY))).isEqualTo(1);
-    pass(2000);
-    // A backup's read makes the expiry final.
-    regions.world.await(west.newConsumer(FeedScenariosTest.QUICK.untilCaughtUp())::hasEnded);
     awaitPurge(west);
     return extendedMillis;
   }

@@ -63,6 +63,12 @@ abstract class StandbyScene {
     assertThat(west.map().clusterVersion()).isEqualTo(ClusterVersion.FEED);
   }
 
+  void foundWithAStandbyIndexOf(long bytes) {
+    Blueprint one = Blueprint.onePartition();
+    var world = new SimWorld(regions.world.random().nextLong());
+    use(new Regions(world, one, one.withIndexBytes(bytes)));
+  }
+
   private void use(Regions founded) {
     regions = founded;
     east = regions.east;
