@@ -392,6 +392,21 @@ class FileLedgerTest {
     KnownBug.expectFailure("but was: OWN", () -> assertThat(found).isEqualTo(Provenance.COPIED));
   }
 
+  /**
+   * An open bug. Without a journal, a power cut can leave a name on an inode that was used again.
+   */
+  @Test
+  void aBeatThatAPowerCutHasCrossedWithAnotherFileMakesNoCopy() throws Exception {
+    run();
+    mark();
+    Path other = Files.writeString(shard.resolveSibling("another-shards-log"), "new");
+    Files.deleteIfExists(shard.resolve(Beat.FILE));
+    Files.createLink(shard.resolve(Beat.FILE), other);
+
+    Provenance found = folder.provenance();
+    KnownBug.expectFailure("but was: COPIED", () -> assertThat(found).isEqualTo(Provenance.OWN));
+  }
+
   @Test
   void aCopyStaysOneIfAPowerCutTakesBothNamesOfItsNewOrigin() throws Exception {
     run();
