@@ -229,7 +229,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A full heap or a stack overflow in the application wedged the Java client](bugs/errors-wedge-the-java-client.md)
 - [The example found no driver behind 50 busy ones](bugs/example-misses-free-drivers.md)
 - [One expired collection stopped the mirror](bugs/expired-collection-stops-the-mirror.md)
-- [A key whose life was extended was absent from a standby](bugs/extended-life-is-absent-on-a-standby.md)
+- [A key whose life was extended is absent from a standby (open)](bugs/extended-life-is-absent-on-a-standby.md)
 - [A chain that threw `WrongValueException` was applied in part](bugs/failed-chain-is-applied.md)
 - [A failed SET undid a later conditional write](bugs/failed-set-undoes-conditional.md)
 - [A switch that gave up could end the mirror](bugs/failed-switch-ends-the-mirror.md)
@@ -330,6 +330,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [After all nodes moved by copying, the originals start again as a second cluster](bugs/moved-cluster-originals-serve.md)
 - [Moves put two copies in one zone, and losing it lost writes](bugs/moves-crowd-a-zone.md)
 - [With CPU short, growing the cluster fails conditional writes](bugs/moves-starve-conditional-writes.md)
+- [A map's new Raft group was rebuilt again before it had elected a leader](bugs/new-group-is-rebuilt-again.md)
 - [A full node had no room for a flood on every loop (narrowed)](bugs/no-room-for-a-flood.md)
 - [Nodes disagreed for a minute on the slots of one that had returned](bugs/nodes-disagree-on-slots.md)
 - [With /tmp noexec, read-only or full, closed connections' writes undid later deletes](bugs/noexec-tmp.md)
@@ -356,6 +357,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A password from a pipe was taken for empty](bugs/password-from-a-pipe.md)
 - [A command saw a key that the one before it had given a past expiry](bugs/past-expiry-in-one-request.md)
 - [Plain writes with an expiry starved conditional writes of their key](bugs/plain-writes-starve-pins.md)
+- [A power cut makes a sound folder a copy, on ext4 without a journal (open)](bugs/power-cut-crosses-a-beat.md)
 - [A primary that was lost during a switch returned open](bugs/primary-lost-in-a-switch-returns-open.md)
 - [Prompt Redis clients were closed for memory that others held](bugs/prompt-clients-closed.md)
 - [With slow syncs, a lone conditional write outbid itself](bugs/proposers-duel.md)
@@ -465,6 +467,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A partition that `accept-loss` prints as waiting takes the order too](bugs/waiting-partition-takes-the-order.md)
 - [Scripts that waited for Lua got plain commands refused](bugs/waiting-scripts-hold-the-memory.md)
 - [`KEYS` of clients that had closed kept others out](bugs/walks-outlive-their-clients.md)
+- [A watch could pass across a loss](bugs/watch-passes-across-a-loss.md)
 - [Retired passwords and removed users kept their access](bugs/withdrawn-users-keep-access.md)
 - [The limit on work refused what the manual allows](bugs/work-limit-refuses-legal-transactions.md)
 - [A conditional write took effect on the old cluster after a switch](bugs/write-lands-on-the-old-cluster-after-a-switch.md)
