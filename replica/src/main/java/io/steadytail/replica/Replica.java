@@ -177,8 +177,8 @@ final class Replica {
     if (knowsLastLoss) {
       checkForRollback(peer.cursor(), peer.presence().pulsesHeard());
     }
+    state.noteReservedBy(from, peer);
     if (peer.reserved() > state.reserved()) {
-      state.noteOpened(theirs.term());
       state.reserve(peer.reserved());
       partition.save();
     }

@@ -49,8 +49,9 @@ record Recovery(Situation own) {
     if (mayHaveBeenGivenUp) {
       return Wait.forPeers(silent);
     }
-    return pull instanceof Decision.NewTerm && isOutOfReach(answered)
-        ? Wait.forPeers(List.of())
+    List<Integer> first = whoFenceFirst(answered);
+    return pull instanceof Decision.NewTerm && (isOutOfReach(answered) || !first.isEmpty())
+        ? Wait.forPeers(first)
         : pull;
   }
 
@@ -139,6 +140,27 @@ record Recovery(Situation own) {
     return own.age() != Age.NEW
         && isLeftOut(answered)
         && answered.values().stream().noneMatch(peer -> peer.presence().reachesReceiver());
+  }
+
+  /**
+   * The only lost disk lets restarted members go first. One that has yet to hear from the third
+   * would take our reservation for one from before its start, and wait for an operator.
+   */
+  private List<Integer> whoFenceFirst(Map<Integer, Standing> answered) {
+    if (!lostDisks(answered).equals(List.of(own.self()))) {
+      return List.of();
+    }
+    return showing(answered, Recovery::isAboutToFence).stream()
+        .filter(node -> own.placement().members().contains(node) && !own.link(node).stepsAside())
+        .toList();
+  }
+
+  private static boolean isAboutToFence(Standing peer) {
+    Participation shown = peer.participation();
+    return shown != null
+        && shown.last() != null
+        && !peer.presence().fenced()
+        && !peer.presence().mute();
   }
 
   private boolean isLeftOut(Map<Integer, Standing> answered) {

@@ -71,7 +71,7 @@ public final class PartitionState {
   private boolean hasVoted;
 
   /** Not saved: the last vote that this process found on the disk, until it has caught up. */
-  private @Nullable Vote foundVote;
+  private @Nullable FoundVote foundVote;
 
   /** Not saved. */
   private final Doubt doubt = new Doubt();
@@ -177,7 +177,11 @@ public final class PartitionState {
 
   /** No running process vouches for the disk, which may have been put back to a snapshot. */
   public void markRestarted() {
-    foundVote = participation.last();
+    Vote last = participation.last();
+    if (last == null && !isBad()) {
+      last = Vote.under(fence, Member.NONE); // A founder, which may since have fenced.
+    }
+    foundVote = last == null ? null : new FoundVote(last);
     if (fence.excludesSomeone()) {
       unconfirmed = fence;
     }
@@ -195,7 +199,7 @@ public final class PartitionState {
 
   /** As a standing shows it. */
   public Participation participation() {
-    return participation.withLast(foundVote);
+    return participation.withLast(foundVote == null ? null : foundVote.vote());
   }
 
   /**
@@ -214,11 +218,11 @@ public final class PartitionState {
     }
   }
 
-  /** Hears of an open term. If this disk never reserved it, a later state of it may have. */
-  public void noteOpened(int term) {
-    if (foundVote != null && term > reserved) {
-      foundVote = new Vote(term, foundVote.savedRank(), Member.NONE);
-      participation = participation.withLast(foundVote);
+  /** A later state of this disk may have voted in any term that the peer had reserved. */
+  public void noteReservedBy(int node, Standing peer) {
+    if (foundVote != null) {
+      boolean isWitness = !peer.bad() && placement.members().contains(node);
+      foundVote.noteReserved(node, peer.reserved(), isWitness);
     }
   }
 

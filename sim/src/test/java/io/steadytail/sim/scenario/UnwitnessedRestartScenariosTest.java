@@ -8,6 +8,7 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk.Snapshot;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -64,6 +65,63 @@ class UnwitnessedRestartScenariosTest extends Scene {
   }
 
   @Scenario
+  void theSameIfTheThirdOnlyReservedThatTerm() {
+    put(KEY);
+    a.crash();
+    awaitSeal(b, c);
+    Gate repair = stopRepair().from(c);
+    Snapshot old = dataOf(b).snapshot();
+    bringBackAsCDies(a, () -> {});
+    loseAWriteOfAAndB(old);
+    repair.lift();
+    List.of(a, b, c).forEach(SimNode::start);
+    assertBWaitsAndAccept();
+  }
+
+  @Scenario
+  void aSnapshotThatHadReservedTheTermButNotSeenItOpen() {
+    put(KEY);
+    a.crash();
+    awaitSeal(b, c);
+    Gate repair = stopRepair().from(c);
+    List<Snapshot> old = new ArrayList<>();
+    bringBackAsCDies(a, () -> old.add(dataOf(b).snapshot()));
+    loseAWriteOfAAndB(old.getFirst());
+    repair.lift();
+    List.of(a, b, c).forEach(SimNode::start);
+    assertBWaitsAndAccept();
+  }
+
+  /** C's seal holds every write of the snapshot's term, but none of the next. */
+  @Scenario
+  void aSnapshotOfANodeThatWasSealedOutAndCameBackAsTheThirdDied() {
+    put(KEY);
+    b.crash();
+    awaitSeal(a, c);
+    Snapshot old = dataOf(b).snapshot();
+    bringBackAsCDies(b, () -> {});
+    loseAWriteOfAAndB(old);
+    List.of(a, b, c).forEach(SimNode::start);
+    assertBWaitsAndAccept();
+  }
+
+  @Scenario
+  void aPairNeedsNoOperatorIfTheEmptyThirdReachesThemBeforeTheyMeet() {
+    a.crash();
+    awaitSeal(b, c);
+    String value = put(KEY);
+    List.of(b, c).forEach(SimNode::crash);
+    dataOf(a).wipeAllBut(SpareMap.FILE);
+    Gate apart = stop(PeerMessage.Exchange.class).from(b, c).to(b, c);
+    List.of(a, b, c).forEach(SimNode::start);
+    apart.awaitCatch();
+    pass(1000);
+    apart.lift();
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
   void aPowerCutThatKillsADiskLosesNothingOnceTheAdviceIsTaken() {
     put("deleted");
     delete("deleted");
@@ -107,6 +165,17 @@ class UnwitnessedRestartScenariosTest extends Scene {
     wipeShards(a);
     awaitWhole(a, b, c);
     assertEveryPairReads(KEY, value);
+  }
+
+  /** C reserves the term of the node that was left out, and never hears that it has opened. */
+  private void bringBackAsCDies(SimNode leftOut, Runnable beforeAnyoneHears) {
+    Gate opening = stop(Gate.exchange(call -> call.standing().presence().fenced())).from(leftOut);
+    leftOut.start();
+    opening.awaitCatch();
+    c.crash();
+    beforeAnyoneHears.run();
+    opening.deliver();
+    awaitWhole(leftOut);
   }
 
   private Gate cutOffC() {
