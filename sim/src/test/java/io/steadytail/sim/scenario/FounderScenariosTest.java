@@ -100,6 +100,24 @@ class FounderScenariosTest extends Scene {
   }
 
   @Scenario
+  void aSnapshotFromBeforeItsFirstFenceIsDoubtedBesideALostDisk() {
+    pass(20);
+    Snapshot founded = dataOf(b).snapshot();
+    c.crash();
+    apart.lift();
+    put(KEY);
+    List.of(a, b).forEach(SimNode::crash);
+    dataOf(b).rollBack(founded);
+    wipeShards(a);
+    List.of(b, c).forEach(SimNode::start);
+    pass(3000);
+
+    assertRefused(tryRead(b, c, KEY));
+    cluster.history().excuseLoss(KEY);
+    vouchForRestartsBeside(a, b, c);
+  }
+
+  @Scenario
   void aFounderThatNobodyHeardOfGivesWayToItsSuccessorThoughItsClockWasAhead() {
     pass(20);
     a.freezeAsTwin();
