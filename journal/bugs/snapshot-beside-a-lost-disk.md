@@ -11,7 +11,7 @@ In the same way, [former members revived](../rival-members.md#no-design-cures-th
 
 | Case | Why no write can be missing |
 |---|---|
-| The restarted disk had left the lost member out, or knew it to be removed | The two shared no later write, unless a new term was opened. A term that the disk never reserved ends this case |
+| The restarted disk had left the lost member out, or knew it to be removed | The two shared no later write, unless a new term was opened. [A later term that a peer had reserved](snapshot-past-a-reserved-term.md) ends this case |
 | The lost disk had begun its rebuild before the restarted one's last fence | It has not voted since. So a power cut during a rebuild is harmless |
 | The third has sealed in the restarted one's last term, or caught up in a later one | It holds their writes |
 

@@ -58,6 +58,9 @@ public final class SpareMap {
             file.load(
                 json -> {
                   if (json != null) {
+                    if (file.hadOneCopy()) {
+                      file.save(json); // The disk may be full by the time that the members change.
+                    }
                     answer.accept(json, false);
                   } else {
                     // Only the store can say if there was one: the control folder may be older.

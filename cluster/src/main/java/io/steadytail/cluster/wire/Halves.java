@@ -37,6 +37,7 @@ final class Halves {
 
   private int firstBytes;
   private boolean nameIsDurable;
+  private boolean foundSecond;
 
   /**
    * @param soundLength of the record at the start of some bytes, or zero if it is damaged
@@ -63,6 +64,11 @@ final class Halves {
     Consumer<Integer> choose = bytes -> done.accept(choose(into.asSlice(0, bytes).asByteBuffer()));
     file.read(0, into, Work.FOREGROUND, step(choose, failed));
     file.close();
+  }
+
+  /** Whether the last read found a sound second copy. */
+  boolean foundSecond() {
+    return foundSecond;
   }
 
   /** Makes what was read durable. */
@@ -101,8 +107,9 @@ final class Halves {
     }
     byte[] record = new byte[firstBytes];
     chosen.get(0, record);
+    foundSecond = soundLength.applyAsInt(second) > 0;
     // A sync is not enough: after a failed one, Linux calls those pages clean.
-    owed = soundLength.applyAsInt(second) > 0 ? record : null;
+    owed = foundSecond ? record : null;
     return record;
   }
 

@@ -91,6 +91,11 @@ public final class SavedFile<T> {
     halves.read(record -> secureLoaded(record, done), unreadable);
   }
 
+  /** Whether it was loaded with one copy, as 0.4.0 wrote it. Only a save then makes its reserve. */
+  public boolean hadOneCopy() {
+    return !halves.foundSecond();
+  }
+
   /** Saves a value that won't change, unless a later one overtakes it. Failures are retried. */
   public void save(T value) {
     unsaved = value;
