@@ -433,6 +433,8 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A node with a much smaller index never catches up (no fix)](bugs/small-index-never-catches-up.md)
 - [Behind a small socket, old writes could pass for new](bugs/small-socket-hides-old-writes.md)
 - [One snapshot went unnoticed beside a lost disk](bugs/snapshot-beside-a-lost-disk.md)
+- [A snapshot went unnoticed if the third node had only reserved the next term](bugs/snapshot-past-a-reserved-term.md)
+- [After an upgrade, full disks kept new nodes out](bugs/spare-map-without-a-reserve.md)
 - [A minority could commit its own majority](bugs/split-at-a-commit.md)
 - [`node adopt` took the copy from a move that had been called off](bugs/stale-copy-is-adopted.md)
 - [Stale seeds kept a sound member from restarting](bugs/stale-seeds-lock-out-a-member.md)

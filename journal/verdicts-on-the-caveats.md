@@ -22,6 +22,7 @@ A second one checked the arguments that came with those fixes, and left a verdic
 | A write in a switch is seen on the old cluster only | [No round passes a closed gate](bugs/write-lands-on-the-old-cluster-after-a-switch.md) |
 | The feed's cursor covers lines that are still in a pipe | [It waits](bugs/cursor-passes-undelivered-lines.md) |
 | Redisson's locks can't be released | [They can't be taken](bugs/lock-that-cannot-be-released.md), with the scripts of 4.8.0 |
+| One snapshot goes unnoticed beside a lost disk, or revives former members | [A restart beside a lost disk waits](bugs/snapshot-beside-a-lost-disk.md), also [past a reserved term](bugs/snapshot-past-a-reserved-term.md) |
 | The lease's two gaps | [Both are closed](bugs/split-at-a-commit.md) |
 | A clone's original serves old values by proxy | [Only the holder's process counts](bugs/clone-beside-a-proxy.md) |
 | A rename loses both names | [Control files are saved in place](bugs/rename-loses-both-names.md) |
@@ -38,7 +39,6 @@ Each remainder is a [known issue](../docs/known-issues.md).
 |---|---|
 | [A backup written into the existing files](bugs/restores-in-place.md) | One from the last second before a crash, or one that skips `beat` and `origin`. A synced new file in every commit took 2.5 times as long in a script, and was not built. The second has a cure left to try |
 | [An accepted loss takes the role](bugs/loss-takes-the-role.md) | Disks that show neither a role nor a mirror. To close those too, every cluster would need `standby open` after such a loss. A copy from after a mirror's hold ran out has a cure left to try |
-| [One snapshot goes unnoticed beside a lost disk, or revives former members](bugs/snapshot-beside-a-lost-disk.md) | A snapshot from just before the lost node came back from being left out. A cure is left to try |
 | [Stale seeds lead a new node into another cluster of its name](bugs/wrong-cluster.md#stale-seeds-beside-a-silent-cluster) | The other cluster lists the addresses of the node's good seeds. A cure is left to try |
 | [A switch opens its source beside a promoted standby](bugs/switch-misses-a-promotion.md) | It stalls after its last look. [A cure is left to try](bugs/killed-switch-leaves-the-source-closed.md) |
 

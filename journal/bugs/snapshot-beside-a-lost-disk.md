@@ -29,3 +29,5 @@ Older scenarios that restart a node beside a lost disk now assert the wait, give
 **Cost.** A power cut that kills a disk, or a disk that is replaced while a second node is down but not yet left out, now stops that disk's partitions until `accept-loss`. So does removing a node that died within seconds of another's restart.
 `status` says why, and that the command loses nothing. No rule can spare these, since they leave the same disks as the loss does. A standing and a saved state grow by about 16 bytes.
 The rule is off in a partition while one of its nodes runs 0.4.0, so it needs no cluster version.
+
+**Checked** by a checker (a model) who did not write it. That two snapshots have no cure is sound. They look like a power cut of two nodes, unless the third has seen one of them go further, and no disk is lost to raise a doubt.

@@ -7,8 +7,8 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A member that has ended a seal needs only one of the pair for the rest of its return (R4). */
@@ -131,7 +131,7 @@ class TrusteeScenariosTest extends Scene {
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
 
-  /** An open bug: see journal/bugs/snapshot-beside-a-lost-disk.md. */
+  /** See journal/bugs/snapshot-past-a-reserved-term.md. */
   @Scenario
   void aTrusteesSnapshotIsDoubtedThoughItsPartnerOnlyReservedTheNextTerm() throws Exception {
     put(KEY);
@@ -145,7 +145,7 @@ class TrusteeScenariosTest extends Scene {
     awaitWhole(c);
     repair.lift();
 
-    expectAUnnoticedBesideAWipedC(old, b::start);
+    assertAIsDoubtedBesideAWipedC(old, b::start);
   }
 
   /** The same bug. */
@@ -163,10 +163,10 @@ class TrusteeScenariosTest extends Scene {
     pass(20);
     repair.lift();
 
-    expectAUnnoticedBesideAWipedC(old, apart::lift);
+    assertAIsDoubtedBesideAWipedC(old, apart::lift);
   }
 
-  private void expectAUnnoticedBesideAWipedC(Snapshot ofA, Runnable returnOfB) throws Exception {
+  private void assertAIsDoubtedBesideAWipedC(Snapshot ofA, Runnable returnOfB) throws Exception {
     String written = putMissing(b, KEY);
     a.crash();
     c.crash();
@@ -180,9 +180,9 @@ class TrusteeScenariosTest extends Scene {
 
     cluster.history().excuseLoss(KEY);
     boolean votesWithout = a.isWhole() && !written.equals(valueOn(a, KEY));
-    KnownBug.expectFailure(
-        "votes without the write",
-        () -> assertThat(votesWithout).as("votes without the write").isFalse());
+    assertThat(votesWithout).as("votes without the write").isFalse();
+    cluster.operator().acceptLoss(List.of(a, b, c));
+    awaitWhole(a, b, c);
   }
 
   @Scenario
