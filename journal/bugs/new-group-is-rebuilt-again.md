@@ -4,6 +4,8 @@
 
 **Cause.** `node remove` takes a group for lost after 8 s without a leader, but counted those from before its own rebuild. The nodes defended the new group for only 5 s. The test holds votes up for just that long, and had passed because the election won a race of 200 ms.
 
-**Fix.** The nodes defend a new group for the same 8 s. The test is unchanged.
+**Fix.** The command gives its new group those 8 s afresh. The test is unchanged.
 
-**Cost.** A rebuild that fails is repeated up to 3 s later.
+**Failed attempt.** Having the nodes defend a new group for 8 s also delayed the admission of new disks, which `FoundingTest` noticed.
+
+**Cost.** The command repeats a failed rebuild about 3 s later.

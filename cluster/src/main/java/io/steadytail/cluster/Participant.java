@@ -1,9 +1,7 @@
 package io.steadytail.cluster;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.cluster.join.Doorman;
 import io.steadytail.cluster.join.Ending;
@@ -263,9 +261,7 @@ final class Participant {
       doorman.remember(charter);
       maps.offer(charter.map());
       if (charter.isFirstOfGeneration() && charter.map().equals(maps.current())) {
-        // A new group gets as long to elect a leader as an old one.
-        ledUntilNanos =
-            site.loop().nowNanos() + MILLISECONDS.toNanos(AdminClient.LEADERLESS_MILLIS);
+        ledUntilNanos = site.loop().nowNanos() + LEAD_NANOS;
         maps.whenSaved(() -> seats.onCharter(charter));
       }
     }

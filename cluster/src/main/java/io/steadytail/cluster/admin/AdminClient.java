@@ -34,7 +34,7 @@ public final class AdminClient {
   private static final Duration REMOVAL_PATIENCE = Duration.ofSeconds(60);
 
   /** Several elections' worth, after which the Raft group is taken for lost. */
-  public static final long LEADERLESS_MILLIS = 8000;
+  private static final long LEADERLESS_MILLIS = 8000;
 
   /** Some node has just given its map, so it would be a guess to call them all down. */
   private static final String NO_REPORT =
@@ -256,6 +256,7 @@ public final class AdminClient {
       }
       asked =
           MapRebuild.run(inquiry.loop(), inquiry.network(), now.map, List.of(), dead)
+              .thenCompose(_ -> awaitElection(LEADERLESS_MILLIS))
               .exceptionallyCompose(
                   failure ->
                       causeOf(failure) instanceof MapRebuild.Needless
@@ -269,6 +270,18 @@ public final class AdminClient {
         .thenCompose(_ -> inquiry.after(POLL))
         .thenCompose(_ -> inquiry.census(false))
         .thenCompose(later -> remove(later, live, dead, deadlineNanos));
+  }
+
+  /** The nodes count their time without a leader from before the rebuild. */
+  private CompletableFuture<ClusterMap> awaitElection(long leftMillis) {
+    return inquiry
+        .after(POLL)
+        .thenCompose(_ -> inquiry.census(false))
+        .thenCompose(
+            now ->
+                isLeaderless(now) && leftMillis > 0
+                    ? awaitElection(leftMillis - POLL.toMillis())
+                    : completedFuture(now.map));
   }
 
   private static boolean isLeaderless(Census now) {
