@@ -25,9 +25,13 @@ final class Mishaps implements SimNetwork.Filter {
   /** By node and partition. */
   private final Map<Integer, Map<Integer, Copy>> copies = new HashMap<>();
 
+  /** The highest term that anyone has reserved, by partition. */
+  private final Map<Integer, Integer> reserved = new HashMap<>();
+
   private @Nullable SimNode lastToLose;
 
   private static final class Copy {
+    int term;
     int out = Member.NONE;
 
     /** A fence can be saved and not shown until after the next start. */
@@ -36,8 +40,9 @@ final class Mishaps implements SimNetwork.Filter {
     /** Who was left out, if anyone, at each of its starts since it was last whole. */
     final Set<Integer> outAtStarts = new HashSet<>();
 
-    void noteStart() {
-      outAtStarts.add(out);
+    /** Once a later term is reserved, a snapshot's later life may have voted in it with anyone. */
+    void noteStart(int reservedTerm) {
+      outAtStarts.add(reservedTerm > term ? Member.NONE : out);
     }
   }
 
@@ -46,10 +51,13 @@ final class Mishaps implements SimNetwork.Filter {
     if (message instanceof Exchange exchange) {
       Copy copy = copy(exchange.from(), exchange.partition());
       copy.out = exchange.standing().fence().out();
+      copy.term = exchange.standing().fence().term();
+      int reservedTerm =
+          reserved.merge(exchange.partition(), exchange.standing().reserved(), Math::max);
       if (exchange.standing().whole()) {
         copy.outAtStarts.clear();
       } else if (copy.silentSinceStart || exchange.body() instanceof Body.Farewell) {
-        copy.noteStart();
+        copy.noteStart(reservedTerm);
       }
       copy.silentSinceStart = false;
     }
@@ -57,10 +65,13 @@ final class Mishaps implements SimNetwork.Filter {
   }
 
   void noteStart(SimNode node) {
-    for (Copy copy : copies.getOrDefault(node.id(), Map.of()).values()) {
-      copy.noteStart();
-      copy.silentSinceStart = true;
-    }
+    copies
+        .getOrDefault(node.id(), Map.of())
+        .forEach(
+            (partition, copy) -> {
+              copy.noteStart(reserved.getOrDefault(partition, 0));
+              copy.silentSinceStart = true;
+            });
   }
 
   void noteLoss(SimNode node) {
