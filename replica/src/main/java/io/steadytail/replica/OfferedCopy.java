@@ -30,7 +30,7 @@ record OfferedCopy(
             partition,
             state.trust(),
             state.watermarks().loss(),
-            Math.min(state.eras().forgotten(), state.completeUpTo()));
+            Math.min(state.eras().forgotten(), state.purges().completeUpTo()));
   }
 
   /**

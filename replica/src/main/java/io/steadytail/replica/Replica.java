@@ -246,7 +246,7 @@ final class Replica {
         && peer.fence().term() == state.fence().term()
         && peer.fence().out() == state.fence().out()
         && peer.eras().admission() > state.eras().clean()) {
-      state.markClean(peer.eras().admission());
+      state.purges().markClean(peer.eras().admission());
       partition.save();
     }
   }
@@ -260,7 +260,7 @@ final class Replica {
         partition.shard.store().replication(), partition.id, state.watermarks().loss())) {
       // These tell of disks that are gone, and would make the new ones seem old.
       state.forgetLostDisks();
-      state.forgetErasPastLeapOf(loss);
+      state.purges().forgetErasPastLeapOf(loss);
       if (mayHoldOldItems && hasItems()) {
         state.setAside();
         partition.save();

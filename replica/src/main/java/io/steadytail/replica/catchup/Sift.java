@@ -260,7 +260,7 @@ final class Sift {
    */
   static long vouchedUpTo(Partition partition, Recovery rules, Map<Integer, Standing> answered) {
     boolean isGood = rules.worthOf(partition.shard.self(), answered).showsDeletes();
-    long own = isGood ? partition.state.completeUpTo() : -1;
+    long own = isGood ? partition.state.purges().completeUpTo() : -1;
     return witnesses(rules, answered, Worth::showsDeletes)
         .mapToLong(peer -> peer.stability().completeUpTo())
         .reduce(own, Math::max);
@@ -284,7 +284,7 @@ final class Sift {
     } else if (!Pages.isEnd(page.rest())) {
       nextPage(page.rest());
     } else {
-      partition.state.markSifted();
+      partition.state.purges().markSifted();
       partition.save();
       done.accept(true);
     }

@@ -78,10 +78,10 @@ record Situation(
         state.reserved(),
         state.eras().purged(),
         state.isBad(),
-        state.unconfirmed(),
+        state.votes().unconfirmed(),
         state.forcedMark(),
-        state.participation(),
-        state.proxyHolder(),
+        state.votes().participation(),
+        state.votes().proxyHolder(),
         ageOf(partition),
         partition.shard.peers().ownFitness() == Fitness.WELL,
         new Members(

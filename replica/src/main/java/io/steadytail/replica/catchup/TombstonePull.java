@@ -132,7 +132,7 @@ public final class TombstonePull {
       }
       era = Math.min(era, shown.eras().clean());
     }
-    if (state.markCleanWhileBehind(era)) {
+    if (state.purges().markCleanWhileBehind(era)) {
       partition.save();
       partition.spreadNews();
     }

@@ -131,14 +131,14 @@ public final class Barrier {
       changes++;
       findStable();
     }
-    if (whole && pulled.reaches(first) && state.markComplete()) {
+    if (whole && pulled.reaches(first) && state.purges().markComplete()) {
       partition.saveCursors();
     }
   }
 
   Stability shown() {
     forgetIfOutdated();
-    return new Stability(pulled, stable, state.completeUpTo());
+    return new Stability(pulled, stable, state.purges().completeUpTo());
   }
 
   /** A newcomer is no member, and goes by what it is told. */

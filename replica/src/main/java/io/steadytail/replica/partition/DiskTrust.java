@@ -1,5 +1,7 @@
 package io.steadytail.replica.partition;
 
+import io.steadytail.replica.proto.StateProto.SavedState;
+
 /**
  * What is known against a copy (R4). Anything but {@link #GOOD} is "known bad": the copy may lack
  * writes that its node acknowledged, so nobody counts it until a catch-up has ended.
@@ -27,5 +29,23 @@ public enum DiskTrust {
    * The partition went on after a loss without it. It may be the last copy of some writes, so it is
    * not dropped. Clients have since seen those keys absent, so it is not used either (R11).
    */
-  SET_ASIDE
+  SET_ASIDE;
+
+  SavedState.Trust write() {
+    return switch (this) {
+      case GOOD -> SavedState.Trust.GOOD;
+      case COPIED -> SavedState.Trust.COPIED;
+      case INCOMPLETE, STALE, ROLLED_BACK -> SavedState.Trust.INCOMPLETE;
+      case SET_ASIDE -> SavedState.Trust.SET_ASIDE;
+    };
+  }
+
+  static DiskTrust read(SavedState.Trust saved) {
+    return switch (saved) {
+      case GOOD -> GOOD;
+      case COPIED -> COPIED;
+      case INCOMPLETE, UNRECOGNIZED -> INCOMPLETE;
+      case SET_ASIDE -> SET_ASIDE;
+    };
+  }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.steadytail.core.Invariant;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.peer.AcceptedLoss;
+import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.FenceCount;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Participation;
@@ -119,13 +120,14 @@ public final class OwnIncarnation {
   void noteParticipation() {
     PartitionState state = partition.state;
     if (partition.isWhole()) {
-      state.noteMayVote(state.fence().excludesSomeone() ? state.fence().out() : removedMember());
+      Fence fence = state.fence();
+      state.votes().noteMayVote(fence, fence.excludesSomeone() ? fence.out() : removedMember());
     } else if (fencedAttempt == partition.attempt()) {
       // A restart forgets an operator's word. The doubt must then return, or no loss is recorded.
       boolean restsOnWord = partition.accepted.held().mark() > state.watermarks().loss().mark();
-      state.noteMayVote(restsOnWord ? Member.NONE : removedAtFence);
+      state.votes().noteMayVote(state.fence(), restsOnWord ? Member.NONE : removedAtFence);
       if (state.isBad() && !restsOnWord) {
-        state.noteRebuilding();
+        state.votes().noteRebuilding(state.fence());
       }
     }
   }

@@ -132,7 +132,7 @@ public final class Partition {
   public void noteProgress(boolean hasEveryVersion, boolean hasEveryValue) {
     if (hasEveryVersion && !knowsEveryVersion) {
       reservations.resume();
-      state.noteVoting();
+      state.votes().noteVoting();
     }
     knowsEveryVersion = hasEveryVersion;
     whole = hasEveryValue;
@@ -400,10 +400,10 @@ public final class Partition {
         state.incarnations(),
         incarnation.presenceFor(to),
         barrier.shown(),
-        state.unconfirmed(),
-        state.ceilingGained(),
+        state.votes().unconfirmed(),
+        state.votes().ceilingGained(),
         state.forcedMark(),
-        state.participation());
+        state.votes().participation());
   }
 
   /** Calls another holder. {@code done} runs later, once, with null if no answer came. */

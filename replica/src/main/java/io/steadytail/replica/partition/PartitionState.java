@@ -2,23 +2,18 @@ package io.steadytail.replica.partition;
 
 import io.steadytail.core.Invariant;
 import io.steadytail.engine.Position;
-import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.partition.QuorumMode.Escrowed;
 import io.steadytail.replica.partition.QuorumMode.Excluding;
 import io.steadytail.replica.partition.QuorumMode.Sealed;
 import io.steadytail.replica.partition.QuorumMode.Three;
-import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Incarnations;
-import io.steadytail.replica.peer.Participation;
-import io.steadytail.replica.peer.Participation.Vote;
 import io.steadytail.replica.peer.Protos;
-import io.steadytail.replica.peer.Stability;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Tenure;
@@ -48,30 +43,17 @@ public final class PartitionState {
   /** Never stale or rolled back, which the eras record. {@link #trust()} puts the two together. */
   private DiskTrust trust;
 
-  private @Nullable Fence unconfirmed;
-  private Participation participation = Participation.NONE;
-  private @Nullable Long proxyHolder;
-  private long ceilingGained;
+  private final VoteHistory votes = new VoteHistory();
   private long forcedMark;
   private long lastWholeRank;
   private boolean mayHaveLostState;
-  private Eras eras = Eras.FIRST;
-  private @Nullable PurgeMark purgeMark;
-  private int agedEra;
-  private int eraAgeTenths;
+  private final PurgeProgress purges = new PurgeProgress();
   private int fruitlessStarts;
-  private long completeUpTo = Stability.COMPLETE;
   private Watermarks watermarks = Watermarks.FIRST;
   private Incarnations incarnations = Incarnations.NONE;
   private long caughtUpRank;
   private final Map<Integer, Cursor> cursors = new TreeMap<>();
   private Stranded stranded = Stranded.NONE;
-
-  /** Not saved: whether this process has voted. */
-  private boolean hasVoted;
-
-  /** Not saved: the last vote that this process found on the disk, until it has caught up. */
-  private @Nullable FoundVote foundVote;
 
   /** Not saved. */
   private final Doubt doubt = new Doubt();
@@ -80,8 +62,6 @@ public final class PartitionState {
   private @Nullable Placement foundedUnder;
 
   /** What has been saved in this life, which no later state may fall short of. */
-  private Eras savedEras = Eras.FIRST;
-
   private Tenure savedTenure;
 
   /** Only founders start with good disks, and only they need nobody's word for being members. */
@@ -136,10 +116,10 @@ public final class PartitionState {
   // What is known against the disk (R4).
 
   public DiskTrust trust() {
-    if (trust == DiskTrust.SET_ASIDE || !eras.missedPurge()) {
+    if (trust == DiskTrust.SET_ASIDE || !eras().missedPurge()) {
       return trust;
     }
-    return eras.isOldCopy() ? DiskTrust.ROLLED_BACK : DiskTrust.STALE;
+    return eras().isOldCopy() ? DiskTrust.ROLLED_BACK : DiskTrust.STALE;
   }
 
   public boolean isBad() {
@@ -154,20 +134,8 @@ public final class PartitionState {
     return trust == DiskTrust.SET_ASIDE;
   }
 
-  /** As {@link Standing} describes it. */
-  public @Nullable Fence unconfirmed() {
-    return unconfirmed;
-  }
-
-  /** As {@link Standing} describes it. */
-  public long ceilingGained() {
-    return ceilingGained;
-  }
-
-  /** From here on it may go on without any write below its ceiling. */
-  void noteVoting() {
-    hasVoted = true;
-    ceilingGained = 0;
+  public VoteHistory votes() {
+    return votes;
   }
 
   /** As {@link Standing} describes it. */
@@ -177,58 +145,18 @@ public final class PartitionState {
 
   /** No running process vouches for the disk, which may have been put back to a snapshot. */
   public void markRestarted() {
-    Vote last = participation.last();
-    if (last == null && !isBad()) {
-      last = Vote.under(fence, Member.NONE); // A founder, which may since have fenced.
-    }
-    foundVote = last == null ? null : new FoundVote(last);
-    if (fence.excludesSomeone()) {
-      unconfirmed = fence;
-    }
-  }
-
-  /** The life of the partner's process that may still vote on reads for this replica. */
-  public @Nullable Long proxyHolder() {
-    return proxyHolder;
+    votes.markRestarted(fence, isBad());
   }
 
   public void leaveProxyWith(long life) {
     markRestarted();
-    proxyHolder = life;
-  }
-
-  /** As a standing shows it. */
-  public Participation participation() {
-    return participation.withLast(foundVote == null ? null : foundVote.vote());
-  }
-
-  /**
-   * For a replica that has fenced, and so may come to vote without another word to a third member.
-   *
-   * @param without as in a {@link Vote}
-   */
-  void noteMayVote(int without) {
-    participation = participation.withLast(Vote.under(fence, without));
-  }
-
-  /** For a known-bad disk that has fenced, once the others are known to do without it. */
-  void noteRebuilding() {
-    if (participation.badSinceRank() == 0) {
-      participation = participation.withBadSince(fence.rank());
-    }
+    votes.leaveProxyWith(life);
   }
 
   /** A later state of this disk may have voted in any term that the peer had reserved. */
   public void noteReservedBy(int node, Standing peer) {
-    if (foundVote != null) {
-      boolean isWitness = !peer.bad() && placement.members().contains(node);
-      foundVote.noteReserved(node, peer.reserved(), isWitness);
-    }
-  }
-
-  /** This state may be from a rebuild that has since ended. */
-  private void forgetRebuild() {
-    participation = participation.withBadSince(0);
+    boolean isWitness = !peer.bad() && placement.members().contains(node);
+    votes.noteReserved(node, peer.reserved(), isWitness);
   }
 
   public void markBad() {
@@ -239,7 +167,7 @@ public final class PartitionState {
   }
 
   public void markCopied() {
-    forgetRebuild();
+    votes.forgetRebuild();
     if (trust == DiskTrust.GOOD) {
       trust = DiskTrust.COPIED;
     }
@@ -265,15 +193,15 @@ public final class PartitionState {
   public void markDamaged() {
     markBad();
     cursors.clear(); // They claim that it holds what it has lost.
-    purgeMark = null;
+    purges.dropMark();
   }
 
   /** A lost tombstone may have uncovered an old value, just as a rollback would (R8). */
   public void markLostKeys() {
-    forgetRebuild();
+    votes.forgetRebuild();
     markDamaged();
-    mayHaveLostState |= !eras.isOldCopy();
-    eras = eras.withClean(Math.min(0, eras.clean()));
+    mayHaveLostState |= !eras().isOldCopy();
+    purges.markClean(Math.min(0, eras().clean()));
   }
 
   /** Whether damage may have taken its count of fences, so that it only seems an old copy. */
@@ -283,14 +211,9 @@ public final class PartitionState {
 
   /** For a copy that may hold failed writes which the others have gone on without (R1). */
   public void markOldCopy() {
-    forgetRebuild();
+    votes.forgetRebuild();
     markBad();
-    eras = eras.ofOldCopy();
-  }
-
-  /** It has dropped what the others purged or went on without, but may still lack items. */
-  public void markSifted() {
-    eras = eras.withClean(eras.purged());
+    purges.markOldCopy();
   }
 
   public void setAside() {
@@ -306,7 +229,7 @@ public final class PartitionState {
 
   /** Ends a catch-up, which leaves the disk good and clean. */
   public void caughtUp(long fenceRank, boolean throughSeal) {
-    Invariant.check(!eras.missedPurge(), "a copy that missed a purge is sifted first");
+    Invariant.check(!eras().missedPurge(), "a copy that missed a purge is sifted first");
     Invariant.check(since != Tenure.HEARSAY, "only a map's word makes no copy good");
     Invariant.check(!isSetAside(), "a copy that is set aside never joins the others");
     doubt.forgetCanvass();
@@ -318,13 +241,10 @@ public final class PartitionState {
     noteWhole();
     forcedMark = 0;
     fruitlessStarts = 0;
-    unconfirmed = null;
-    foundVote = null;
-    proxyHolder = null;
-    participation = participation.withBadSince(0).holdingTermsBelow(Fence.termOf(fenceRank));
+    votes.caughtUp(fenceRank);
     mayHaveLostState = false;
     foundedUnder = null;
-    eras = eras.withClean(eras.admission());
+    purges.markClean(eras().admission());
   }
 
   void noteWhole() {
@@ -411,7 +331,7 @@ public final class PartitionState {
   /** What a seal has brought stays when the seal ends. */
   private void noteSeal() {
     if (holdsEveryWrite()) {
-      participation = participation.holdingTermsBelow(fence.term() + 1);
+      votes.noteHoldsTermsBelow(fence.term() + 1);
     }
   }
 
@@ -457,67 +377,22 @@ public final class PartitionState {
 
   // Purging (R7, R8).
 
+  public PurgeProgress purges() {
+    return purges;
+  }
+
   public Eras eras() {
-    return eras;
+    return purges.eras();
   }
 
   /** Returns whether anything rose. A copy that turns out to have missed a purge is known bad. */
   public boolean inherit(Eras shown) {
-    Eras before = eras;
-    eras = before.inheriting(shown);
-    if (eras.missedPurge() && !before.missedPurge()) {
+    Eras before = eras();
+    purges.inherit(shown);
+    if (eras().missedPurge() && !before.missedPurge()) {
       markBad();
     }
-    return !eras.equals(before);
-  }
-
-  public void markClean(int era) {
-    eras = eras.withClean(era);
-  }
-
-  /**
-   * For a copy that has pulled the tombstones and records, but may lack values that the next purges
-   * take every member to hold. Returns whether anything changed.
-   */
-  public boolean markCleanWhileBehind(int era) {
-    boolean changes = era > eras.clean() || completeUpTo == Stability.COMPLETE;
-    eras = eras.withClean(Math.max(eras.clean(), era));
-    completeUpTo = Math.min(completeUpTo, eras.forgotten());
-    return changes;
-  }
-
-  /** As {@link Stability} describes it. */
-  public long completeUpTo() {
-    return completeUpTo;
-  }
-
-  /** It has since pulled those values. Returns whether anything changed. */
-  boolean markComplete() {
-    boolean changes = completeUpTo != Stability.COMPLETE;
-    completeUpTo = Stability.COMPLETE;
-    return changes;
-  }
-
-  public @Nullable PurgeMark purgeMark() {
-    return purgeMark;
-  }
-
-  public void keepPurgeMark(PurgeMark mark) {
-    purgeMark = mark;
-  }
-
-  public void dropPurgeMark() {
-    purgeMark = null;
-  }
-
-  /** For how many tenths of its usual length this node has run in the present era. */
-  public int eraAgeTenths() {
-    return agedEra == eras.admission() ? eraAgeTenths : 0;
-  }
-
-  public void noteEraAge(int tenths) {
-    agedEra = eras.admission();
-    eraAgeTenths = tenths;
+    return !eras().equals(before);
   }
 
   /** How many processes have taken a fence since the replica last caught up. */
@@ -527,22 +402,6 @@ public final class PartitionState {
 
   void countStart() {
     fruitlessStarts++;
-  }
-
-  public void beginEra() {
-    eras = eras.next();
-  }
-
-  public void raiseFloor(long floor) {
-    eras = eras.withFloor(floor);
-  }
-
-  public void settlePurge(int era, long floor) {
-    eras = eras.purging(era, floor);
-  }
-
-  public void forgetUpTo(long counter) {
-    eras = eras.forgetting(counter);
   }
 
   // Reserved versions (R1), and losses (R11).
@@ -555,9 +414,7 @@ public final class PartitionState {
   boolean inherit(Watermarks shown) {
     Watermarks before = watermarks;
     watermarks = before.inheriting(shown);
-    if ((unconfirmed != null || foundVote != null) && !hasVoted) {
-      ceilingGained += watermarks.ceiling() - before.ceiling();
-    }
+    votes.noteCeilingRose(watermarks.ceiling() - before.ceiling());
     return !watermarks.equals(before);
   }
 
@@ -574,17 +431,6 @@ public final class PartitionState {
   public void forgetLostDisks() {
     cursors.clear(); // They would make the new disks seem old.
     incarnations = incarnations.withoutFences();
-  }
-
-  /**
-   * For the same copy. Were its eras past the leap, the members would seem to have missed purges.
-   */
-  public void forgetErasPastLeapOf(AcceptedLoss loss) {
-    if (eras.admission() >= AcceptedLoss.erasAfter(loss.mark()).admission()) {
-      eras = Eras.FIRST;
-      savedEras = eras;
-      purgeMark = null;
-    }
   }
 
   // How far it has pulled from each peer.
@@ -618,11 +464,8 @@ public final class PartitionState {
         (!isSealed() && escrow() == null)
             || (fence.excludesSomeone() && reserved == fence.term() && !isBad()),
         "only a good disk is sealed, under a fence that still excludes the third");
-    Invariant.check(isBad() || !eras.missedPurge(), "a copy that missed a purge is known bad");
-    Invariant.check(
-        eras.clean() <= eras.admission() && eras.purged() <= eras.admission(),
-        "no era is ahead of admission");
-    Invariant.check(eras.equals(eras.inheriting(savedEras)), "eras and the floor never fall");
+    Invariant.check(isBad() || !eras().missedPurge(), "a copy that missed a purge is known bad");
+    purges.checkBeforeSaving();
     Invariant.check(
         !savedTenure.isRatified()
             || tenure().supersedes(savedTenure)
@@ -632,7 +475,6 @@ public final class PartitionState {
     Invariant.check(
         !pledged || placement.phase() == Placement.Phase.SWAPPED, "a pledge is for a handover");
     savedTenure = tenure();
-    savedEras = eras;
   }
 
   /** A fence as a stamp carries it. Mixing in the placement keeps forked maps' votes apart. */
@@ -647,20 +489,16 @@ public final class PartitionState {
     SavedState.Builder out =
         SavedState.newBuilder()
             .setTenure(Protos.write(tenure()))
-            .setTrust(write(trust))
+            .setTrust(trust.write())
             .setFence(Protos.write(fence))
             .setReserved(reserved)
-            .setEras(Protos.write(eras))
             .setWatermarks(Protos.write(watermarks))
             .addAllIncarnations(Protos.write(incarnations))
             .setCaughtUpRank(caughtUpRank)
-            .setEraAgeTenths(eraAgeTenths())
             .setFruitlessStarts(fruitlessStarts)
             .setMayHaveLostState(mayHaveLostState)
             .setLastWholeRank(lastWholeRank)
-            .setCeilingGained(ceilingGained)
             .setForcedMark(forcedMark)
-            .setParticipation(Protos.write(participation))
             .setStranded(Protos.write(stranded));
     switch (mode) {
       case Sealed _ -> out.setSealed(true);
@@ -671,19 +509,8 @@ public final class PartitionState {
         (peer, cursor) ->
             out.addCursors(
                 SavedState.PeerCursor.newBuilder().setPeer(peer).setCursor(Protos.write(cursor))));
-    if (unconfirmed != null) {
-      out.setUnconfirmed(Protos.write(unconfirmed));
-    }
-    if (proxyHolder != null) {
-      out.setProxyHolder(proxyHolder);
-    }
-    if (completeUpTo != Stability.COMPLETE) {
-      out.setCompleteUpTo(completeUpTo);
-    }
-    if (purgeMark instanceof PurgeMark(long sequence, long floor, int era)) {
-      out.setPurgeMark(
-          SavedState.PurgeMark.newBuilder().setSequence(sequence).setFloor(floor).setEra(era));
-    }
+    votes.writeTo(out);
+    purges.writeTo(out);
     return StateFormats.write(out.build());
   }
 
@@ -692,56 +519,26 @@ public final class PartitionState {
     Tenure tenure = Protos.read(in.getTenure());
     PartitionState state = new PartitionState(tenure.placement(), true);
     state.ratify(tenure.since(), tenure.pledged());
-    state.trust = read(in.getTrust());
+    state.trust = DiskTrust.read(in.getTrust());
     state.fence = Protos.read(in.getFence());
     state.reserved = in.getReserved();
-    state.participation =
-        in.hasParticipation()
-            ? Protos.read(in.getParticipation())
-            : Participation.NONE.withLast(Vote.under(state.fence, state.fence.out()));
+    state.votes.readFrom(in, state.fence);
     state.changeEscrow(in.hasEscrow() ? Protos.read(in.getEscrow()) : null);
     if (in.getSealed()) {
       state.seal();
     }
-    state.eras = Protos.read(in.getEras());
+    state.purges.readFrom(in);
     state.watermarks = Protos.read(in.getWatermarks());
     state.incarnations = Protos.readIncarnations(in.getIncarnationsList());
     state.mayHaveLostState = in.getMayHaveLostState();
     state.lastWholeRank = in.getLastWholeRank();
-    state.ceilingGained = in.getCeilingGained();
     state.forcedMark = in.getForcedMark();
     state.caughtUpRank = in.getCaughtUpRank();
-    state.noteEraAge(in.getEraAgeTenths());
     state.fruitlessStarts = in.getFruitlessStarts();
     for (SavedState.PeerCursor each : in.getCursorsList()) {
       state.cursors.put(each.getPeer(), Protos.read(each.getCursor()));
     }
-    state.proxyHolder = in.hasProxyHolder() ? in.getProxyHolder() : null;
     state.stranded = Protos.read(in.getStranded());
-    state.unconfirmed = in.hasUnconfirmed() ? Protos.read(in.getUnconfirmed()) : null;
-    state.completeUpTo = in.hasCompleteUpTo() ? in.getCompleteUpTo() : Stability.COMPLETE;
-    if (in.hasPurgeMark()) {
-      SavedState.PurgeMark mark = in.getPurgeMark();
-      state.purgeMark = new PurgeMark(mark.getSequence(), mark.getFloor(), mark.getEra());
-    }
     return state;
-  }
-
-  private static SavedState.Trust write(DiskTrust trust) {
-    return switch (trust) {
-      case GOOD -> SavedState.Trust.GOOD;
-      case COPIED -> SavedState.Trust.COPIED;
-      case INCOMPLETE, STALE, ROLLED_BACK -> SavedState.Trust.INCOMPLETE;
-      case SET_ASIDE -> SavedState.Trust.SET_ASIDE;
-    };
-  }
-
-  private static DiskTrust read(SavedState.Trust trust) {
-    return switch (trust) {
-      case GOOD -> DiskTrust.GOOD;
-      case COPIED -> DiskTrust.COPIED;
-      case INCOMPLETE, UNRECOGNIZED -> DiskTrust.INCOMPLETE;
-      case SET_ASIDE -> DiskTrust.SET_ASIDE;
-    };
   }
 }

@@ -74,7 +74,7 @@ final class Proof {
     this.barrier = partition.barrier;
     this.lastShown = lastShown;
     this.era = state.eras().admission();
-    this.eraSinceNanos = shard.now() - state.eraAgeTenths() * tenthNanos();
+    this.eraSinceNanos = shard.now() - state.purges().eraAgeTenths() * tenthNanos();
   }
 
   void cancel() {
@@ -89,7 +89,7 @@ final class Proof {
     if (partition.isSaving() || state.eras().missedPurge() || state.isSetAside()) {
       return null;
     }
-    PurgeMark mark = state.purgeMark();
+    PurgeMark mark = state.purges().mark();
     if (mark != null && isProven(mark) && takesTombstones(mark)) {
       return mark;
     }
@@ -114,7 +114,7 @@ final class Proof {
       finish(mark);
     } else {
       ready = mark;
-      state.dropPurgeMark();
+      state.purges().dropMark();
     }
     return null;
   }
@@ -123,8 +123,8 @@ final class Proof {
   void onPurged(PurgeMark mark) {
     ready = null;
     ofRecords = mark.equals(ofRecords) ? null : ofRecords;
-    if (mark.equals(state.purgeMark())) {
-      state.dropPurgeMark();
+    if (mark.equals(state.purges().mark())) {
+      state.purges().dropMark();
     }
   }
 
@@ -147,7 +147,7 @@ final class Proof {
   }
 
   private void keep(PurgeMark mark) {
-    state.keepPurgeMark(mark);
+    state.purges().keepMark(mark);
     partition.saveCursors();
   }
 
@@ -157,7 +157,7 @@ final class Proof {
       // Peers have pulled this head only if they saw a floor that it did not show before.
       long floor = Math.max(highest, state.eras().floor() + 1);
       begun = new PurgeMark(shard.store().replication().head().sequence(), floor, 0);
-      state.raiseFloor(floor);
+      state.purges().raiseFloor(floor);
       announce();
     } else if (begun != null && barrier.stable().floor() >= begun.floor()) {
       // Peers' eras are inherited on first contact, so ours is the highest.
@@ -177,7 +177,7 @@ final class Proof {
   /** No member gets more than one era ahead of another, unless it is left out. */
   private void endEra() {
     if (barrier.stable().era() >= era && shard.now() - eraSinceNanos >= leastEraNanos()) {
-      state.beginEra();
+      state.purges().beginEra();
       announce();
     }
   }
@@ -190,7 +190,7 @@ final class Proof {
         return;
       }
       if (!awaitsNewcomer(eraOf(mark))) {
-        state.settlePurge(eraOf(mark), mark.floor());
+        state.purges().settlePurge(eraOf(mark), mark.floor());
         announce();
       }
     } else {
@@ -221,7 +221,7 @@ final class Proof {
   private void forget(PurgeMark mark) {
     if (state.isSealed() || barrier.stable().settled() >= mark.floor()) {
       // Each of a pair holds every write as it is.
-      state.forgetUpTo(mark.floor());
+      state.purges().forgetUpTo(mark.floor());
       announce();
     }
   }
@@ -268,9 +268,9 @@ final class Proof {
   /** Or no era would end while every member restarts within each. A calm replica adds no saves. */
   private void noteEraAge() {
     int tenths = (int) Math.min(10, (shard.now() - eraSinceNanos) / tenthNanos());
-    if (tenths > state.eraAgeTenths()) {
-      state.noteEraAge(tenths);
-      if (state.purgeMark() != null && barrier.ageNanos() < 10 * tenthNanos()) {
+    if (tenths > state.purges().eraAgeTenths()) {
+      state.purges().noteEraAge(tenths);
+      if (state.purges().mark() != null && barrier.ageNanos() < 10 * tenthNanos()) {
         partition.saveCursors();
       }
     }

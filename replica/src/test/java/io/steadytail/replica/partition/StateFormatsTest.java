@@ -74,8 +74,8 @@ final class StateFormatsTest {
     PLACEMENT
         .holders()
         .forEach(node -> state.record(node, new Incarnation(-1, -1, new FenceCount(large, -1))));
-    state.keepPurgeMark(new PurgeMark(large, large, 1 << 29));
-    state.markCleanWhileBehind(1 << 29);
+    state.purges().keepMark(new PurgeMark(large, large, 1 << 29));
+    state.purges().markCleanWhileBehind(1 << 29);
     BitSet full = new BitSet();
     full.set(0, KeyFilter.BYTES * Byte.SIZE);
     state.keep(new Stranded(List.of(), new Version(large, -1, 0), new KeyFilter(full)));

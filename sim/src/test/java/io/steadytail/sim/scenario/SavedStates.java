@@ -54,7 +54,7 @@ final class SavedStates {
         node,
         saved -> {
           PartitionState state = PartitionState.decode(saved);
-          state.markClean(era);
+          state.purges().markClean(era);
           state.inherit(new Eras(era, era, era, 1, 1, 0));
           return state.encode();
         });
