@@ -2,7 +2,6 @@ package io.steadytail.engine;
 
 import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Completion;
-import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -22,18 +21,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   /** Starts an operation on the loop, and waits for its completion. */
   public <T> T await(Consumer<Completion<T>> operation) {
     var result = new CompletableFuture<T>();
-    var completion =
-        new Completion<T>() {
-          @Override
-          public void succeeded(T value) {
-            result.complete(value);
-          }
-
-          @Override
-          public void failed(IOException cause) {
-            result.completeExceptionally(cause);
-          }
-        };
+    var completion = Completion.<T>of(result::complete, result::completeExceptionally);
     execute(() -> operation.accept(completion));
     CompletableFuture.anyOf(result, failure).orTimeout(60, TimeUnit.SECONDS).join();
     return result.join();

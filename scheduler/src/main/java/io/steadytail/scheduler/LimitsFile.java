@@ -4,7 +4,6 @@ import io.steadytail.core.disk.Completion;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.core.disk.DiskFile;
 import io.steadytail.core.pace.Work;
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -84,16 +83,6 @@ final class LimitsFile {
   }
 
   private static <T> Completion<T> then(Consumer<T> onSuccess, Runnable onFailure) {
-    return new Completion<>() {
-      @Override
-      public void succeeded(T result) {
-        onSuccess.accept(result);
-      }
-
-      @Override
-      public void failed(IOException cause) {
-        onFailure.run();
-      }
-    };
+    return Completion.of(onSuccess, _ -> onFailure.run());
   }
 }

@@ -3,7 +3,6 @@ package io.steadytail.scheduler;
 import io.steadytail.core.disk.Completion;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.core.disk.DiskFile;
-import java.io.IOException;
 import java.util.List;
 
 /** A disk whose files are {@link MeteredFile}s. */
@@ -11,18 +10,7 @@ record MeteredDisk(Disk disk, DiskMeter meter) implements Disk {
   @Override
   public void open(String name, Completion<DiskFile> done) {
     disk.open(
-        name,
-        new Completion<>() {
-          @Override
-          public void succeeded(DiskFile file) {
-            done.succeeded(new MeteredFile(file, meter));
-          }
-
-          @Override
-          public void failed(IOException cause) {
-            done.failed(cause);
-          }
-        });
+        name, Completion.of(file -> done.succeeded(new MeteredFile(file, meter)), done::failed));
   }
 
   @Override

@@ -14,7 +14,6 @@ import io.steadytail.scheduler.model.ModelNode;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimWorld;
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -180,18 +179,7 @@ class SchedulerTest {
 
   private <T> T await(Consumer<Completion<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    operation.accept(
-        new Completion<>() {
-          @Override
-          public void succeeded(T value) {
-            result.complete(value);
-          }
-
-          @Override
-          public void failed(IOException cause) {
-            result.completeExceptionally(cause);
-          }
-        });
+    operation.accept(Completion.of(result::complete, result::completeExceptionally));
     world.await(result::isDone);
     return result.join();
   }

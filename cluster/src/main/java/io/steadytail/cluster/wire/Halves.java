@@ -50,8 +50,8 @@ final class Halves {
 
   /** Hands over null if there is no sound record. One may be in the page cache only. */
   void read(Consumer<byte @Nullable []> done, Consumer<IOException> failed) {
-    Runnable open = () -> disk.open(name, step(file -> read(file, done, failed), failed));
-    disk.list(step(names -> clearDraft(names, open, failed), failed));
+    Runnable open = () -> disk.open(name, Completion.of(file -> read(file, done, failed), failed));
+    disk.list(Completion.of(names -> clearDraft(names, open, failed), failed));
   }
 
   private void read(DiskFile file, Consumer<byte @Nullable []> done, Consumer<IOException> failed) {
@@ -62,7 +62,7 @@ final class Halves {
     }
     MemorySegment into = zeros(Math.min(file.sizeBytes(), MAX_BYTES));
     Consumer<Integer> choose = bytes -> done.accept(choose(into.asSlice(0, bytes).asByteBuffer()));
-    file.read(0, into, Work.FOREGROUND, step(choose, failed));
+    file.read(0, into, Work.FOREGROUND, Completion.of(choose, failed));
     file.close();
   }
 
@@ -73,7 +73,7 @@ final class Halves {
 
   /** Makes what was read durable. */
   void secure(Runnable done, Consumer<IOException> failed) {
-    disk.open(name, step(file -> new Visit(file, done, failed).secureAndEnd(), failed));
+    disk.open(name, Completion.of(file -> new Visit(file, done, failed).secureAndEnd(), failed));
   }
 
   /**
@@ -81,7 +81,9 @@ final class Halves {
    *     now
    */
   void write(byte[] record, int growthBytes, Runnable done, Consumer<IOException> failed) {
-    disk.open(name, step(file -> new Visit(file, done, failed).write(record, growthBytes), failed));
+    disk.open(
+        name,
+        Completion.of(file -> new Visit(file, done, failed).write(record, growthBytes), failed));
   }
 
   /** Up to 0.4.0 a save renamed a draft, which a power cut could leave beside the file or alone. */
@@ -90,9 +92,9 @@ final class Halves {
     if (!names.contains(draft)) {
       then.run();
     } else if (names.contains(name)) {
-      disk.delete(draft, step(_ -> then.run(), _ -> then.run()));
+      disk.delete(draft, Completion.of(_ -> then.run(), _ -> then.run()));
     } else {
-      disk.rename(draft, name, step(_ -> then.run(), failed));
+      disk.rename(draft, name, Completion.of(_ -> then.run(), failed));
     }
   }
 
@@ -182,7 +184,12 @@ final class Halves {
         Consumer<IOException> undo =
             cause -> file.truncate(before, Work.FOREGROUND, then(() -> noRoom.accept(cause)));
         long from = Math.min(roundUp(before), bytes - disk.alignmentBytes());
-        file.write(from, zeros(bytes - from), false, Work.FOREGROUND, step(_ -> next.run(), undo));
+        file.write(
+            from,
+            zeros(bytes - from),
+            false,
+            Work.FOREGROUND,
+            Completion.of(_ -> next.run(), undo));
       }
     }
 
@@ -198,7 +205,7 @@ final class Halves {
     }
 
     private Completion<Boolean> then(Runnable next) {
-      return step(_ -> next.run(), this::fail);
+      return Completion.of(_ -> next.run(), this::fail);
     }
 
     private void fail(IOException cause) {
@@ -225,19 +232,5 @@ final class Halves {
 
   private long roundUp(long bytes) {
     return Math.ceilDiv(bytes, disk.alignmentBytes()) * disk.alignmentBytes();
-  }
-
-  private static <R> Completion<R> step(Consumer<R> next, Consumer<IOException> onFailure) {
-    return new Completion<>() {
-      @Override
-      public void succeeded(R result) {
-        next.accept(result);
-      }
-
-      @Override
-      public void failed(IOException cause) {
-        onFailure.accept(cause);
-      }
-    };
   }
 }

@@ -1,6 +1,7 @@
 package io.steadytail.core.disk;
 
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /** Hears how a disk operation ended. Exactly one method is called. */
 public interface Completion<T> {
@@ -8,18 +9,22 @@ public interface Completion<T> {
 
   void failed(IOException cause);
 
-  /** For an earlier operation: its success runs the next, and its failure ends this one. */
-  default <U> Completion<U> afterStep(Runnable next) {
+  static <T> Completion<T> of(Consumer<T> succeeded, Consumer<IOException> failed) {
     return new Completion<>() {
       @Override
-      public void succeeded(U result) {
-        next.run();
+      public void succeeded(T result) {
+        succeeded.accept(result);
       }
 
       @Override
       public void failed(IOException cause) {
-        Completion.this.failed(cause);
+        failed.accept(cause);
       }
     };
+  }
+
+  /** For an earlier operation: its success runs the next, and its failure ends this one. */
+  default <U> Completion<U> afterStep(Runnable next) {
+    return of(result -> next.run(), this::failed);
   }
 }

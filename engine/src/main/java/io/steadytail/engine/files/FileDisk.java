@@ -110,18 +110,12 @@ public final class FileDisk implements Disk, AutoCloseable {
             throw cause;
           }
         },
-        new Completion<ChannelFile>() {
-          @Override
-          public void succeeded(ChannelFile file) {
-            file.opened();
-            done.succeeded(file);
-          }
-
-          @Override
-          public void failed(IOException cause) {
-            done.failed(cause);
-          }
-        });
+        Completion.<ChannelFile>of(
+            file -> {
+              file.opened();
+              done.succeeded(file);
+            },
+            done::failed));
   }
 
   @Override

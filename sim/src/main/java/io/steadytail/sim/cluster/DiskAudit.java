@@ -16,7 +16,6 @@ import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimWorld;
 import io.steadytail.testkit.UnlimitedPacer;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -108,17 +107,7 @@ public final class DiskAudit {
         new UnlimitedPacer(loop),
         cluster.blueprint().engine(),
         cluster.map().clusterId(),
-        new Completion<>() {
-          @Override
-          public void succeeded(LsmStore store) {
-            opened.complete(store);
-          }
-
-          @Override
-          public void failed(IOException cause) {
-            opened.completeExceptionally(cause);
-          }
-        });
+        Completion.of(opened::complete, opened::completeExceptionally));
     world.await(opened::isDone);
     return opened.join();
   }
