@@ -5,6 +5,7 @@ import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.peer.Standing;
 import io.steadytail.testkit.SimNetwork;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +29,7 @@ final class Mishaps implements SimNetwork.Filter {
   /** The highest term that anyone has reserved, by partition. */
   private final Map<Integer, Integer> reserved = new HashMap<>();
 
+  private final Map<String, Integer> nodesByHost = new HashMap<>();
   private @Nullable SimNode lastToLose;
 
   private static final class Copy {
@@ -40,9 +42,26 @@ final class Mishaps implements SimNetwork.Filter {
     /** Who was left out, if anyone, at each of its starts since it was last whole. */
     final Set<Integer> outAtStarts = new HashSet<>();
 
+    int termAtStart;
+
+    /** The hosts whose calls it has answered since that start. */
+    final Set<String> answered = new HashSet<>();
+
     /** Once a later term is reserved, a snapshot's later life may have voted in it with anyone. */
     void noteStart(int reservedTerm) {
       outAtStarts.add(reservedTerm > term ? Member.NONE : out);
+      termAtStart = term;
+      answered.clear();
+    }
+
+    /** A peer's first word doesn't show whether it reserved a term before the start, or after. */
+    void noteWordFrom(String host, Standing peer) {
+      if (!outAtStarts.isEmpty()
+          && !answered.contains(host)
+          && !peer.bad()
+          && peer.reserved() > termAtStart) {
+        outAtStarts.add(Member.NONE);
+      }
     }
   }
 
@@ -60,6 +79,14 @@ final class Mishaps implements SimNetwork.Filter {
         copy.noteStart(reservedTerm);
       }
       copy.silentSinceStart = false;
+      if (exchange.body() instanceof Body.Answer) {
+        copy.answered.add(to.host());
+      }
+      nodesByHost.put(from.host(), exchange.from());
+      Integer receiver = nodesByHost.get(to.host());
+      if (receiver != null) {
+        copy(receiver, exchange.partition()).noteWordFrom(from.host(), exchange.standing());
+      }
     }
     return true;
   }

@@ -234,11 +234,13 @@ final class MixedOrder {
   }
 
   private State after(Operation operation, State state) {
-    if (!changes(operation)) {
-      return state;
-    }
     long expiredAt =
         operation.found == null ? state.expiresAtMillis : operation.found.expiresAtMillis();
+    if (!changes(operation)) {
+      return state.expiresAtMillis == UNKNOWN
+          ? new State(state.value, expiredAt, state.mayExpireAtNanos, state.type)
+          : state;
+    }
     Content before = state.content(expiredAt);
     Content result = Commands.apply(operation.commands, before, operation.nowMillis).result();
     if (result.value() == null) {

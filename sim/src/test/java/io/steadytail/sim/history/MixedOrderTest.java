@@ -105,6 +105,16 @@ class MixedOrderTest {
     assertBroken();
   }
 
+  @Test
+  void aLifeOfUnknownEndKeepsTheEndThatWasFirstSeen() {
+    found(begin(new Command.Put(bytes("a"), Life.at(SOON), When.ABSENT, null, false)), null, 0);
+    history.end(begin(new Command.Expire(Life.after(60_000), 0, false)), UNCERTAIN);
+    look("a", SOON + 60_000);
+    history.check();
+    look("a", SOON);
+    assertBroken();
+  }
+
   private Operation begin(Command command) {
     world.runFor(Duration.ofMillis(1));
     return history.beginChange("client", "key", List.of(command));
