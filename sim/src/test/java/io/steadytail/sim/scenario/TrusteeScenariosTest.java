@@ -7,6 +7,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
+import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -133,7 +134,7 @@ class TrusteeScenariosTest extends Scene {
 
   /** See journal/bugs/snapshot-past-a-reserved-term.md. */
   @Scenario
-  void aTrusteesSnapshotIsDoubtedThoughItsPartnerOnlyReservedTheNextTerm() throws Exception {
+  void aTrusteesSnapshotIsDoubtedThoughItsPartnerOnlyReservedTheNextTerm() {
     put(KEY);
     c.crash();
     awaitSeal(a, b);
@@ -150,7 +151,7 @@ class TrusteeScenariosTest extends Scene {
 
   /** The same bug. */
   @Scenario
-  void soIsOneFromBetweenTheReservationAndTheFence() throws Exception {
+  void soIsOneFromBetweenTheReservationAndTheFence() {
     put(KEY);
     c.crash();
     awaitSeal(a, b);
@@ -166,7 +167,7 @@ class TrusteeScenariosTest extends Scene {
     assertAIsDoubtedBesideAWipedC(old, apart::lift);
   }
 
-  private void assertAIsDoubtedBesideAWipedC(Snapshot ofA, Runnable returnOfB) throws Exception {
+  private void assertAIsDoubtedBesideAWipedC(Snapshot ofA, Runnable returnOfB) {
     String written = putMissing(b, KEY);
     a.crash();
     c.crash();
@@ -178,11 +179,21 @@ class TrusteeScenariosTest extends Scene {
     awaitVoteOrDemand(a);
     pass(1000);
 
+    assertThat(List.of(valueOn(a, KEY), valueOn(b, KEY))).doesNotContain(written);
+    assertRefused(tryRead(a, b, KEY));
+    assertRefused(tryRead(a, c, KEY));
+    assertRefused(tryRead(b, c, KEY));
+    assertThat(a.behind())
+        .singleElement()
+        .matches(copy -> copy.stage() == Stage.WAITING_FOR_OPERATOR);
+    List<SimNode> named = a.behind().getFirst().nodes().stream().map(cluster::withId).toList();
+    assertThat(named).contains(a, c);
+
     cluster.history().excuseLoss(KEY);
-    boolean votesWithout = a.isWhole() && !written.equals(valueOn(a, KEY));
-    assertThat(votesWithout).as("votes without the write").isFalse();
-    cluster.operator().acceptLoss(List.of(a, b, c));
+    cluster.operator().acceptLoss(named);
     awaitWhole(a, b, c);
+    assertThat(List.of(a, b, c))
+        .allMatch(node -> node.storeOf(0).replication().lossMark(0) > 0, "records the loss");
   }
 
   @Scenario
