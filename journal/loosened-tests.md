@@ -75,8 +75,23 @@ Another reviewer (a model) read the changes since release 0.4.0. Most come from 
 | `Operation.endLivesAsAnswered` | Right. It follows an answer only once the true time has passed the expiry |
 
 Of some 620 breaks in `sim/teeth`, 193 were then run, and seven went unnoticed. Three of those have a scenario now. A fourth left the log synced by its commit mark, and was mended.
-These three still go unnoticed:
+The other three have tests now, and so has one of the nine that were run next.
 
-- R16 roles: a switch that the mirror never saw outranks its closing
-- R11 a replica serves a catch-up although its map names later members
-- R11 a file is renamed again before its name is durable
+| Break | Why no test noticed | Test |
+|---|---|---|
+| R16, a command that the mirror never saw outranks its closing | A switch now looks at the standby before it opens its source. `standby open` doesn't | `aMirrorClosesALostSourceAboveAnOpeningThatHasOnlyClaimedIt` |
+| R11, a replica serves a catch-up although its map names later members | The scenario's restart beside a wiped disk now waits anyway. Two snapshots don't | `soDoTwoThatAreRolledBack` |
+| R11, a file is renamed again before its name is durable | Loading the spare map now syncs the folder of the scenario's only shard at each start | `RenamesTest`, on a store alone |
+| R4, an empty disk's reservation makes a restart seem unwitnessed | The pair had sealed, which excuses the restart by another rule | `norDoesOneThatHadYetToSeal` |
+
+## A third reading
+
+A third reviewer (a model) read the changes that came after the second.
+
+| Test | Verdict |
+|---|---|
+| `Mishaps` (916cdb57) | As strict about data: a wait that it allows excuses no loss. It allows a little more than the nodes demand, since it counts anyone's reservation. With a planted needless wait, the same 16 of 300 seeds failed before and after the change, and none without the plant |
+| `Aftermath.dropStaleSeeds` (6e7c0aa0) | Right. It restarts only a new node whose seed is both gone and unlisted, which happened twice in 150 seeds with `--membership`. With a planted wait for listed dead seeds, the same 8 of those seeds failed with it and without |
+| `MembershipIT`, `CatchUpTest` (b53b7b68) | As strict about data, and weaker about availability because the promise is. Both demand the wait, and `MembershipIT` then reads every key. `RemovalIT` still removes a dead node without an operator's word |
+| The ending of two scenarios of `TrusteeScenariosTest` (6e642682) | **Too weak.** It looked only at the snapshot's node, and gave up all three disks unasked. Now no pair may answer, the word covers only the disks that are named, and all three must record the loss |
+| The expected failure in `StandbyExpiryScenariosTest` (05b2531b) | **Too wide.** Any stall of the mirror matched it, even its death. It should first show that the mirror runs, and that the index is full of tombstones |

@@ -17,4 +17,4 @@ So that its own reservation raises no doubt, an empty disk lets restarted member
 **Tests.** Four scenarios of `UnwitnessedRestartScenariosTest`, from `theSameIfTheThirdOnlyReservedThatTerm` on, and one of `FounderScenariosTest`, with breaks in `sim/teeth/snapshots.txt`.
 The scenario in which B was the one left out passes without the fix too, so that way through has not been shown.
 
-**The simulator's judge of waits** (`Mishaps`) took that cost for a needless wait in seed 678. It now allows the wait after a restart once a later term has been reserved, and still excuses no lost write. Nobody else has checked that change.
+**The simulator's judge of waits** (`Mishaps`) took that cost for a needless wait in seed 678. It now allows the wait after a restart once a later term has been reserved, and still excuses no lost write. A reviewer [has checked that change](../loosened-tests.md#a-third-reading).

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,6 +148,15 @@ class RivalMembersScenariosTest extends Scene {
     assertNoStaleReadIfTheHandoverIsInTheMapOf(a);
   }
 
+  /** No disk is lost, so only A's silence keeps the two from catching up. */
+  @Scenario
+  void soDoTwoThatAreRolledBack() throws Exception {
+    afterAForgottenHandover(
+        ofC -> rollBack(c, ofC),
+        List.of(a),
+        () -> assertThat(List.of(b, c)).as("former members that serve").noneMatch(this::votes));
+  }
+
   @Scenario
   void oldMembersWaitIfTheMapOfTheOneThatIsRolledBackShowsTheHandover() throws Exception {
     assertNoStaleReadIfTheHandoverIsInTheMapOf(b);
@@ -159,8 +169,8 @@ class RivalMembersScenariosTest extends Scene {
 
   @Scenario
   void oldMembersWaitIfNoMapShowsTheHandoverButTheRollbackWasByCopyingFiles() throws Exception {
-    Runnable copy =
-        () -> {
+    Consumer<Snapshot> copy =
+        _ -> {
           b.noteCopiedFiles();
           // A copied folder needs a new number from the leader.
           noLeader.lift();
@@ -172,7 +182,7 @@ class RivalMembersScenariosTest extends Scene {
   @Scenario
   void oldMembersWaitIfNoMapShowsTheHandoverAndTheRollbackWasBySnapshot() throws Exception {
     afterAForgottenHandover(
-        NOTHING,
+        _ -> {},
         List.of(),
         () -> assertThat(List.of(b, c)).as("former members that serve").noneMatch(this::votes));
   }
@@ -205,14 +215,19 @@ class RivalMembersScenariosTest extends Scene {
   }
 
   private void assertNoStaleReadIfTheHandoverIsInTheMapOf(SimNode knowing) throws Exception {
-    afterAForgottenHandover(NOTHING, List.of(knowing), () -> assertRefused(tryRead(a, b, KEY)));
+    afterAForgottenHandover(_ -> {}, List.of(knowing), () -> assertRefused(tryRead(a, b, KEY)));
   }
 
-  /** C hands over to X unknown to A. Then C is wiped, B is rolled back, and X is cut off. */
+  /**
+   * C hands over to X unknown to A. Then C is wiped, B is rolled back, and X is cut off.
+   *
+   * @param atRollback is given C's snapshot from before the handover
+   */
   private void afterAForgottenHandover(
-      Runnable atRollback, List<SimNode> knowing, KnownBug.Body check) throws Exception {
+      Consumer<Snapshot> atRollback, List<SimNode> knowing, KnownBug.Body check) throws Exception {
     put(KEY);
     Snapshot old = dataOf(b).snapshot();
+    Snapshot ofC = dataOf(c).snapshot();
     Placement swap = placement().copying(c.id(), x.id()).swapped();
     show(swap, a, b, c, x);
     pass(1000);
@@ -223,7 +238,7 @@ class RivalMembersScenariosTest extends Scene {
     Gate xIsAway = stop(PeerMessage.class).across(x);
     Gate bIsAway = stop(PeerMessage.class).across(b);
     wipeData(c);
-    atRollback.run();
+    atRollback.accept(ofC);
     rollBack(b, old);
     await(b::hasStarted);
     show(swap.promoted(), knowing.toArray(SimNode[]::new));

@@ -428,6 +428,27 @@ class RoleChangeScenariosTest extends StandbyScene {
     assertRefusesWrites(inEast);
   }
 
+  /** Unlike a switch, that command takes no look at the standby. */
+  @Scenario
+  void aMirrorClosesALostSourceAboveAnOpeningThatHasOnlyClaimedIt() {
+    Job mirror = markAndMirror();
+    regions.start(east, Roles::close).await();
+    pass(500);
+    Gate toSource = stop(east, Message.class).from(mirror);
+    Job open = regions.start(east, Roles::open);
+    Gate afterClaim = stopChanging(east, Role.CLOSED).from(open).awaitCatch();
+
+    promote().await();
+    pass(3000);
+    toSource.lift();
+    mirror.refusal();
+    afterClaim.deliver();
+    regions.world.await(open.result::isDone);
+
+    assertRefusesWrites(inEast);
+    assertThat(open.refusal()).contains("another command came between");
+  }
+
   /** The switch gives up, and its opening arrives once the mirror has gone. */
   private void assertOutranks(Job mirror, Job swap, Gate toSource) {
     Gate opening = stopOpening(east).from(swap).awaitCatch();
@@ -574,11 +595,16 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   private static Gate stopOpening(SimCluster cluster) {
+    return stopChanging(cluster, Role.PRIMARY);
+  }
+
+  /** It lets claims pass. */
+  private static Gate stopChanging(SimCluster cluster, Role role) {
     return new Gate(
         cluster,
         message ->
             message instanceof FeedMessage.RaiseGates(_, WriteGate gate, _)
-                && gate.role() == Role.PRIMARY
+                && gate.role() == role
                 && gate.term() > 0
                 && gate.term() == gate.generation());
   }

@@ -3,6 +3,7 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.join.SpareMap;
+import io.steadytail.protocol.net.Message;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
@@ -10,6 +11,7 @@ import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A member that restarts may be a snapshot from just before its last writes. If the only other disk
@@ -109,16 +111,22 @@ class UnwitnessedRestartScenariosTest extends Scene {
   void aPairNeedsNoOperatorIfTheEmptyThirdReachesThemBeforeTheyMeet() {
     a.crash();
     awaitSeal(b, c);
-    String value = put(KEY);
-    List.of(b, c).forEach(SimNode::crash);
-    dataOf(a).wipeAllBut(SpareMap.FILE);
-    Gate apart = stop(PeerMessage.Exchange.class).from(b, c).to(b, c);
-    List.of(a, b, c).forEach(SimNode::start);
-    apart.awaitCatch();
-    pass(1000);
-    apart.lift();
-    awaitWhole(a, b, c);
-    assertEveryPairReads(KEY, value);
+
+    assertThePairNeedsNoOperatorIfItMeetsLast(List.of());
+  }
+
+  /** Without a seal, only the fence that left A out says that it has had no part in a write. */
+  @Scenario
+  void norDoesOneThatHadYetToSeal() {
+    Predicate<Message> listing =
+        Gate.exchange(
+            call ->
+                call.body() instanceof Body.Listing && call.standing().fence().excludesSomeone());
+    List<Gate> sealing = List.of(stop(listing).from(b), stop(listing).from(c));
+    a.crash();
+    sealing.forEach(Gate::awaitCatch);
+
+    assertThePairNeedsNoOperatorIfItMeetsLast(sealing);
   }
 
   @Scenario
@@ -163,6 +171,21 @@ class UnwitnessedRestartScenariosTest extends Scene {
     String value = put(KEY);
     b.start();
     wipeShards(a);
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
+  }
+
+  private void assertThePairNeedsNoOperatorIfItMeetsLast(List<Gate> untilTheCrash) {
+    String value = put(KEY);
+    List.of(b, c).forEach(SimNode::crash);
+    untilTheCrash.forEach(Gate::lift);
+    dataOf(a).wipeAllBut(SpareMap.FILE);
+    Gate apart = stop(PeerMessage.Exchange.class).from(b, c).to(b, c);
+    List.of(a, b, c).forEach(SimNode::start);
+    apart.awaitCatch();
+    pass(1000);
+    apart.lift();
+
     awaitWhole(a, b, c);
     assertEveryPairReads(KEY, value);
   }
