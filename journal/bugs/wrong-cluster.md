@@ -39,7 +39,12 @@ So a dead member keeps no newcomer out, and nor do seeds that wait to join.
 
 **Checked** by a checker (a model) who did not write it. That is sound. It also holds if its own seeds are silent, and the other cluster lists their addresses.
 
-But the fix has a gap, which is open. A listed address is accounted for even if the node's own cluster answers there, as when a dead or removed member's address is used again (`norIfItsOwnSeedHasTheAddressOfADeadMemberOfTheOther`, expected to fail).
-Objecting to such a seed was tried, and was not enough. By reading, `SeedPoll.isBeyondDoubt` settles before its answer has come. Left to try: a new node also waits its second for every seed.
+The checker also found a gap. A listed address was accounted for even if the node's own cluster answered there, as when a dead or removed member's address is used again.
+Objecting to such a seed was tried first, and was not enough: `SeedPoll.isBeyondDoubt` settled before its answer had come.
+
+**The second fix.** The map's word counts only for a seed that stays silent, and a node that the cluster doesn't list gives every seed its second to answer.
+`norIfItsOwnSeedHasTheAddressOfADeadMemberOfTheOther` failed before, both with a prompt answer and with a late one.
+
+**Its cost.** A new node joins a second later if a seed hangs. It waits, and logs why, if another cluster of its name has taken over the address of a dead seed. Its answers are then the same as in the bug, with the clusters' parts swapped.
 
 The simulator's operator now restarts a new node without a seed that is gone and unlisted, as the log advises. Seed 108 with `--membership` waited for that for ever, after every control folder had been put back to a map without that seed.

@@ -93,13 +93,19 @@ final class ClusterSearch implements SeedPoll.Verdict {
     return listsSelf(map) || (poll != null && poll.seedsIn(map.clusterId()).size() >= 2);
   }
 
+  /** A dead member's address may have passed to the node's own cluster. */
+  @Override
+  public boolean awaitsEverySeed(ClusterMap map) {
+    return !listsSelf(map);
+  }
+
   @Override
   public @Nullable String objectionTo(ClusterMap map, List<Endpoint> others) {
     List<String> unsure =
         others.stream().filter(seed -> mayBeInAnother(seed, map)).map(Endpoint::address).toList();
     return unsure.isEmpty() || listsSelf(map) || !name.allows(map, self)
         ? null
-        : ("the seeds lead to the cluster %s, but it doesn't list %s, where another cluster answers or none."
+        : ("the seeds lead to the cluster %s, but at %s another cluster answers, or none and it isn't listed."
                 + " Start what should run there, or leave only this node's cluster in its 'seeds'")
             .formatted(map.clusterId(), String.join(", ", unsure));
   }
@@ -133,10 +139,17 @@ final class ClusterSearch implements SeedPoll.Verdict {
     return listed != null && listed.isPlacedLike(self);
   }
 
+  /** The map's word counts only for a seed that has not given its own. */
   private boolean mayBeInAnother(Endpoint seed, ClusterMap map) {
+    if (poll != null && poll.hasMapFrom(seed)) {
+      return true;
+    }
     Control.Description said = described.get(seed);
     return said == null
         ? !seed.address().equals(self.address())
+            && map.members().values().stream()
+                .map(Member::address)
+                .noneMatch(seed.address()::equals)
         : said.clusterId() != null && !said.clusterId().equals(map.clusterId());
   }
 }

@@ -57,10 +57,16 @@ public final class SeedPoll {
       return false;
     }
 
+    /** Whether a seed that this map lists must still have its chance to answer for itself. */
+    default boolean awaitsEverySeed(ClusterMap map) {
+      return false;
+    }
+
     /**
      * Why the leading cluster won't do yet, or null if it will.
      *
-     * @param others the seeds that don't speak for it, and are in no cluster that is ruled out
+     * @param others the seeds that have not answered for it, and are in no cluster that is ruled
+     *     out
      */
     default @Nullable String objectionTo(ClusterMap map, List<Endpoint> others) {
       return null;
@@ -99,6 +105,11 @@ public final class SeedPoll {
   /** The seeds that have answered for a cluster. */
   public List<Endpoint> seedsIn(UUID cluster) {
     return seeds.stream().filter(seed -> seed.isIn(cluster)).map(seed -> seed.at).toList();
+  }
+
+  /** Whether a seed has answered for any cluster. */
+  public boolean hasMapFrom(Endpoint address) {
+    return seeds.stream().anyMatch(seed -> seed.at.equals(address) && seed.map != null);
   }
 
   private void repeat() {
@@ -152,30 +163,26 @@ public final class SeedPoll {
   }
 
   private boolean isBeyondDoubt(ClusterMap map) {
-    return support(map) == seeds.size()
+    return !verdict.awaitsEverySeed(map)
+        && support(map) == seeds.size()
         && 2 * seeds.stream().filter(seed -> seed.isIn(map.clusterId())).count() > seeds.size();
   }
 
   private @Nullable String objectionTo(ClusterMap map) {
-    List<Seed> supporters = supporters(map);
     return verdict.objectionTo(
         map,
         seeds.stream()
-            .filter(seed -> !supporters.contains(seed))
+            .filter(seed -> !seed.isIn(map.clusterId()))
             .filter(seed -> seed.map == null || !verdict.rulesOut(seed.map))
             .map(seed -> seed.at)
             .toList());
   }
 
   private long support(ClusterMap map) {
-    return supporters(map).size();
-  }
-
-  private List<Seed> supporters(ClusterMap map) {
     List<String> listed = map.members().values().stream().map(Member::address).toList();
     return seeds.stream()
         .filter(seed -> seed.isIn(map.clusterId()) || listed.contains(seed.at.address()))
-        .toList();
+        .count();
   }
 
   /** The newest map of each cluster that has answered. */

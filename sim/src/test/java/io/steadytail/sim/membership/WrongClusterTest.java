@@ -7,7 +7,6 @@ import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.net.Endpoint;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +15,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither one seed's word nor a node's own decides which cluster it is in, or as whom (R10). */
 class WrongClusterTest {
@@ -199,21 +200,28 @@ class WrongClusterTest {
     assertThat(clusterOf(node)).isEqualTo(centre.map().clusterId());
   }
 
-  /** An open bug: see journal/bugs/wrong-cluster.md. */
-  @Test
-  void norIfItsOwnSeedHasTheAddressOfADeadMemberOfTheOther() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 200_000_000})
+  void norIfItsOwnSeedHasTheAddressOfADeadMemberOfTheOther(long lateNanos) {
     centre.found(3);
     List<Machine> others = otherCluster("staging-");
     others.getLast().kill();
     Machine node = centre.build(1).getFirst();
     centre.network.misroute(node.host, others.getLast().host, centre.node(0).host);
+    centre.network.addFilter(
+        (from, to, message, release) -> {
+          boolean isLate = lateNanos > 0 && from.host().equals(centre.node(0).host);
+          if (isLate && to.host().equals(node.host)) {
+            centre.world.schedule(lateNanos, release);
+            return false;
+          }
+          return true;
+        });
 
     node.start(others.stream().map(Machine::control).toList(), List.of());
     centre.runFor(20);
 
-    var stray = others.getFirst().node.map().named(node.name);
-    KnownBug.expectFailure(
-        "in the other cluster", () -> assertThat(stray).as("in the other cluster").isNull());
+    assertThat(others.getFirst().node.map().named(node.name)).as("in the other cluster").isNull();
   }
 
   @Test
