@@ -1,6 +1,6 @@
 package io.steadytail.server.process;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -8,13 +8,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.regex.Pattern;
 
 /**
  * A file that a running node makes anew each second, and whose time of modification follows from
  * its time of creation. Any older backup brings an older one, which no tool can make fit. Reading
  * it, or changing its owner or its rights, alters neither time.
  *
- * <p>Unlike {@link Origin} it needs no free block and no sync, and it may be missing.
+ * <p>Unlike {@link Origin} it needs no free block, and it may be missing.
  */
 final class Beat {
   static final String FILE = "beat";
@@ -24,6 +25,11 @@ final class Beat {
 
   /** Without a time of creation its last touch stands in, which comes a moment later. */
   private static final long RENAME_MILLIS = 2000;
+
+  /** It is empty on a full disk. */
+  private static final Pattern TEXT = Pattern.compile("(?:-?[0-9]+\n)?");
+
+  private static final int MOST_TEXT_BYTES = 128;
 
   private Beat() {}
 
@@ -38,10 +44,20 @@ final class Beat {
       // The text is only for tools that skip a file whose contents are unchanged.
     }
     Files.setLastModifiedTime(draft, FileTime.fromMillis(millis));
-    Files.move(draft, folder.resolve(FILE), ATOMIC_MOVE);
+    long startNanos = System.nanoTime();
+    Origin.sync(draft);
+    if (!FileTimes.read(draft).hasCreation()) {
+      // The rename must fit, however long the sync took.
+      long syncMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      Files.setLastModifiedTime(draft, FileTime.fromMillis(millis + syncMillis));
+    }
+    Replacement.put(draft, folder.resolve(FILE), Origin::sync);
   }
 
-  /** One from before the last {@link Origin} was judged, or left by a release that ignores it. */
+  /**
+   * One from before the last {@link Origin} was judged, or left by a release that ignores it. A
+   * file with other contents is no beat, and so shows nothing.
+   */
   static boolean isCopy(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     if (!Files.exists(file)) {
@@ -49,7 +65,17 @@ final class Beat {
     }
     FileTimes times = FileTimes.read(file);
     return !fits(times)
-        && madeAtMillis(times) >= NANOSECONDS.toMillis(Origin.markedAtNanos(folder));
+        && madeAtMillis(times) >= NANOSECONDS.toMillis(Origin.markedAtNanos(folder))
+        && TEXT.matcher(textOf(file)).matches();
+  }
+
+  /** One that can't be read is judged by its times alone. */
+  private static String textOf(Path file) {
+    try (var in = Files.newInputStream(file)) {
+      return new String(in.readNBytes(MOST_TEXT_BYTES), ISO_8859_1);
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   static boolean fits(FileTimes times) {

@@ -57,7 +57,7 @@ final class FileLedger {
           .results()
           .forEach(line -> ledger.noted.put(line.group(1), Long.valueOf(line.group(2))));
     }
-    Map<String, FileTimes> files = ledger.storeFiles(_ -> true);
+    Map<String, FileTimes> files = ledger.storeFiles(ListedFiles.in(folder));
     // A power cut can set a time back too, and a change of owner then looks like the tool's touch.
     return ledger.isAnyReplaced(files)
         || ledger.linkDiffers(OWNER_LINK, FileTimes::createdMillis)

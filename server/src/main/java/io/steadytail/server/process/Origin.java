@@ -1,7 +1,6 @@
 package io.steadytail.server.process;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
 import io.steadytail.engine.format.ManifestFiles;
@@ -103,8 +102,8 @@ final class Origin {
     String upgraded = formatOf(folder) >= FIRST_FORMAT_WITH_LEDGER ? UPGRADED : "";
     Files.setLastModifiedTime(Files.writeString(draft, creationOf(draft) + note + upgraded), fixed);
     sync(draft);
-    Files.move(draft, file, ATOMIC_MOVE);
-    sync(folder);
+    // A folder that loses it counts as a copy.
+    Replacement.putWithoutGap(draft, file, Origin::sync);
   }
 
   /** Emptying the file takes no block of a full disk. It blocks. */

@@ -7,15 +7,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.core.disk.Completion;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.LsmStore;
+import io.steadytail.engine.Store;
+import io.steadytail.engine.format.ManifestFiles;
 import io.steadytail.replica.Provenance;
 import io.steadytail.testkit.KnownBug;
+import io.steadytail.testkit.SimDisk;
+import io.steadytail.testkit.SimLoop;
+import io.steadytail.testkit.SimWorld;
+import io.steadytail.testkit.UnlimitedPacer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -392,9 +407,7 @@ class FileLedgerTest {
     KnownBug.expectFailure("but was: OWN", () -> assertThat(found).isEqualTo(Provenance.COPIED));
   }
 
-  /**
-   * An open bug. Without a journal, a power cut can leave a name on an inode that was used again.
-   */
+  /** Without a journal, a power cut can leave a name on an inode that was used again. */
   @Test
   void aBeatThatAPowerCutHasCrossedWithAnotherFileMakesNoCopy() throws Exception {
     run();
@@ -403,8 +416,26 @@ class FileLedgerTest {
     Files.deleteIfExists(shard.resolve(Beat.FILE));
     Files.createLink(shard.resolve(Beat.FILE), other);
 
-    Provenance found = folder.provenance();
-    KnownBug.expectFailure("but was: COPIED", () -> assertThat(found).isEqualTo(Provenance.OWN));
+    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+  }
+
+  @Test
+  void norDoesTheNameOfADeletedRunThoughEveryListedFileIsChecked() throws Exception {
+    List<String> listed = makeARealStore();
+    write("run-9999");
+    mark();
+    Files.delete(shard.resolve("run-9999"));
+    letTheClockTick();
+
+    Path other = Files.writeString(shard.resolveSibling("another-shards-run"), "new");
+    Files.createLink(shard.resolve("run-9999"), other);
+    assertThat(Origin.isRestored(shard)).isFalse();
+
+    for (String name : listed) {
+      mark();
+      putBack(backUp(name));
+      assertThat(Origin.isRestored(shard)).as(name).isTrue();
+    }
   }
 
   @Test
@@ -451,6 +482,47 @@ class FileLedgerTest {
     }
 
     assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+  }
+
+  /** Returns the names of its manifests and its first log. */
+  private List<String> makeARealStore() throws Exception {
+    var world = new SimWorld(1);
+    var disk = new SimDisk(1);
+    SimLoop loop = world.newLoop();
+    List<LsmStore> opened = new ArrayList<>();
+    LsmStore.open(
+        loop,
+        disk.mount(loop),
+        new UnlimitedPacer(loop),
+        EngineSettings.tiny(),
+        new UUID(1, 2),
+        new Completion<>() {
+          @Override
+          public void succeeded(LsmStore store) {
+            opened.add(store);
+          }
+
+          @Override
+          public void failed(IOException cause) {
+            throw new AssertionError(cause);
+          }
+        });
+    world.await(() -> !opened.isEmpty());
+    try (LsmStore store = opened.getFirst()) {
+      var item = new Item(new byte[] {1}, new Version(1, 1, 0), Item.NEVER, new byte[1]);
+      assertThat(store.put(0, item, Work.FOREGROUND)).isEqualTo(Store.Put.ACCEPTED);
+      world.await(() -> store.get(0, item.key()) != null);
+    }
+    List<String> used = new ArrayList<>(ManifestFiles.NAMES);
+    for (var file : disk.snapshot().files().entrySet()) {
+      Files.write(shard.resolve(file.getKey()), file.getValue());
+    }
+    used.add(
+        disk.fileNames().stream()
+            .filter(name -> name.startsWith("log-"))
+            .min(Comparator.comparingInt(name -> Integer.parseInt(name.substring(4))))
+            .orElseThrow());
+    return used;
   }
 
   private void restoreFromTheLastSecond() throws Exception {
