@@ -86,7 +86,10 @@ public final class StandbyCommand implements Subcommand {
   @Command(name = "promote", description = "Let a standby take writes, when its source is lost.")
   void promote(
       @Mixin ClusterOptions cluster,
-      @Option(names = "--force", description = "Even if no mirror has finished a copy into it.")
+      @Option(
+              names = "--force",
+              description =
+                  "Even if no mirror has finished a copy into it, or a switch may yet open its source.")
           boolean force) {
     try (var sites = new Sites()) {
       Site site = sites.connect(cluster);

@@ -42,11 +42,10 @@ public record Checkpoint(
     return ("steadytail:mirror:" + standby).getBytes(UTF_8);
   }
 
-  /** Tells the keys that are mirrored from the two clusters' own checkpoints. */
+  /** Tells the keys that are mirrored from the two clusters' own checkpoints and reopenings. */
   public static Predicate<byte[]> isData(UUID one, UUID other) {
-    byte[] first = keyIn(one);
-    byte[] second = keyIn(other);
-    return key -> !Arrays.equals(key, first) && !Arrays.equals(key, second);
+    byte[][] own = {keyIn(one), keyIn(other), Reopenings.keyOf(one), Reopenings.keyOf(other)};
+    return key -> Arrays.stream(own).noneMatch(each -> Arrays.equals(key, each));
   }
 
   /** Itself, unless the cluster that holds it has since become a standby anew, or lost writes. */

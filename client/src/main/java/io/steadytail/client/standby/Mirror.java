@@ -182,6 +182,8 @@ public final class Mirror {
       // Writes that get stuck make room too, though no step is applied.
       repeat(1, () -> CompletableFuture.runAsync(reader::resume, standby.loop::execute));
       repeat(INTERVALS_PER_LOOK, () -> standby.gates.look().thenCompose(this::checkStandby));
+      var reopenings = new Reopenings(standby, source.id());
+      repeat(INTERVALS_PER_LOOK, () -> reopenings.removePassed(source, writer));
       repeat(1, () -> source.gates.glance().thenCompose(seen -> onSourcesGate(seen.gate())));
     }
 

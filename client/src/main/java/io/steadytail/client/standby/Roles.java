@@ -53,7 +53,8 @@ public final class Roles {
   /**
    * Makes a standby a primary, which no mirror can write to.
    *
-   * @param force whether to do so even if it has never held all of its source
+   * @param force whether to do so even if it has never held all of its source, or a switch may yet
+   *     open that
    * @return how far it had got, also if it was promoted already
    */
   public static CompletableFuture<Checkpoint> promote(Site standby, boolean force) {
@@ -68,8 +69,29 @@ public final class Roles {
                           require(
                               force || saved.isComplete() || found.gate().role() != Role.STANDBY,
                               "no mirror has finished a copy into this standby, so keys may be missing: --force promotes it all the same");
-                          return openStandby(standby, found.gate()).thenApply(opened -> saved);
+                          Supplier<CompletableFuture<?>> check =
+                              () ->
+                                  force
+                                      ? completedFuture(true)
+                                      : requireNoReopening(standby, found.gate());
+                          // The first check disturbs nobody. The second is behind the claim.
+                          return check
+                              .get()
+                              .thenCompose(none -> openStandby(standby, found.gate(), check))
+                              .thenApply(opened -> saved);
                         }));
+  }
+
+  private static CompletableFuture<?> requireNoReopening(Site standby, WriteGate gate) {
+    return gate.role() != Role.STANDBY
+        ? completedFuture(true)
+        : new Reopenings(standby, gate.source())
+            .areNone()
+            .thenAccept(
+                none ->
+                    require(
+                        none,
+                        "a switch has given up, and may have opened the source or may yet: end that switch, run 'steadytail standby close' at the source unless it is lost, and then add --force"));
   }
 
   /** Refuses all writes from now on. */
@@ -100,12 +122,21 @@ public final class Roles {
         .thenCompose(claim -> undoClosing(site, claim.gate, () -> completedFuture(true)));
   }
 
-  /** If that has begun, it spreads the same gate. A new one could undo a switch back. */
-  static CompletableFuture<Survey> openStandby(Site site, WriteGate seen) {
+  /**
+   * If that has begun, it spreads the same gate. A new one could undo a switch back.
+   *
+   * @param check may object once every partition has the claim
+   */
+  static CompletableFuture<Survey> openStandby(
+      Site site, WriteGate seen, Supplier<CompletableFuture<?>> check) {
     unless(site, Role.CLOSED).accept(seen);
-    return seen.role() == Role.PRIMARY
-        ? set(site, seen)
-        : claimAbove(site, seen).thenCompose(claim -> set(site, claim.gate.opened()));
+    if (seen.role() == Role.PRIMARY) {
+      return set(site, seen);
+    }
+    WriteGate own = seen.claimedToOpen(site.loop.random());
+    return set(site, own)
+        .thenCompose(claimed -> check.get())
+        .thenCompose(passed -> set(site, own.opened()));
   }
 
   /**
@@ -188,14 +219,9 @@ public final class Roles {
         .thenCompose(
             found -> {
               check.accept(found.gate());
-              return claimAbove(site, found.gate());
+              WriteGate own = found.gate().claimed(site.loop.random());
+              return set(site, own).thenApply(survey -> new Claim(own, survey));
             });
-  }
-
-  /** It fails if the role has changed since that gate was seen. */
-  private static CompletableFuture<Claim> claimAbove(Site site, WriteGate seen) {
-    WriteGate own = seen.claimed(site.loop.random());
-    return set(site, own).thenApply(survey -> new Claim(own, survey));
   }
 
   static CompletableFuture<Survey> set(Site site, WriteGate gate) {

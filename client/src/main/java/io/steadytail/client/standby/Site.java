@@ -184,6 +184,24 @@ public final class Site {
     return over;
   }
 
+  <T> CompletableFuture<T> tryOnce(Attempt<T> attempt) {
+    var result = new CompletableFuture<T>();
+    attempt.make(
+        loop.nowNanos() + interval.toNanos() * INTERVALS_PER_ATTEMPT,
+        new Outcome<>() {
+          @Override
+          public void succeeded(T value) {
+            result.complete(value);
+          }
+
+          @Override
+          public void failed(Failure failure, String reason) {
+            result.completeExceptionally(new RefusedException(reason));
+          }
+        });
+    return result;
+  }
+
   <T> CompletableFuture<T> insist(Attempt<T> attempt) {
     var result = new CompletableFuture<T>();
     insist(

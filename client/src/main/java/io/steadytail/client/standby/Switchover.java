@@ -15,18 +15,20 @@ import java.util.function.Predicate;
  * mirror must be running.
  *
  * <p>Invariant: the two never take writes at once. The old primary may be opened again only if the
- * other has just shown that it is still a standby, and only until it has been made a standby, and
- * the new one is opened only after that. Until then the mirror keeps its term.
+ * other has noted that before any promotion ({@link Reopenings}), and only until it has been made a
+ * standby, and the new one is opened only after that. Until then the mirror keeps its term.
  */
 public final class Switchover {
   private static final int INTERVALS_FOR_LAST_LOOK = 100;
-  private static final String PROMOTED = "the standby was promoted during the switch";
+  private static final String PROMOTED =
+      "the standby was promoted, or a promotion has begun: finish that, or run 'steadytail standby open' at the source if the standby is to stay one";
   private static final String SILENT =
-      "the standby gives no answer, and may have been promoted: if it was not, run 'steadytail standby open' at the source";
+      "the standby gives no answer or takes no write, and may have been promoted: if it was not, run 'steadytail standby open' at the source";
 
   private final Site old;
   private final Site next;
   private final Duration timeout;
+  private final Reopenings reopenings;
   private long closedNanos;
 
   /**
@@ -36,6 +38,7 @@ public final class Switchover {
     this.old = old;
     this.next = next;
     this.timeout = timeout;
+    reopenings = new Reopenings(next, old.id());
     closedNanos = old.loop.nowNanos();
   }
 
@@ -87,18 +90,27 @@ public final class Switchover {
 
   private CompletableFuture<Survey> giveUp(WriteGate before, Throwable why) {
     return Roles.undoClosing(old, before, () -> mayReopen(before))
-        .thenCompose(undone -> CompletableFuture.failedFuture(why));
+        .thenCompose(undone -> tidyUp(before))
+        .thenCompose(tidied -> CompletableFuture.failedFuture(why));
+  }
+
+  /** If this fails, a mirror does it. */
+  private CompletableFuture<Boolean> tidyUp(WriteGate before) {
+    return before.role() == Role.PRIMARY
+        ? briefly(reopenings.remove(before.closed().opened())).handle((removed, late) -> true)
+        : completedFuture(true);
   }
 
   /** A silent standby may have been promoted, and so may a silent partition of one. */
   private CompletableFuture<Boolean> mayReopen(WriteGate before) {
-    return within(next.gates.look(), next.interval.multipliedBy(INTERVALS_FOR_LAST_LOOK))
-        .thenApply(found -> found.gate().role() == Role.PRIMARY ? PROMOTED : "")
+    boolean opens = before.role() == Role.PRIMARY;
+    return briefly(opens ? reopenings.add(before.closed().opened()) : reopenings.areAllowed())
+        .thenApply(allowed -> allowed ? "" : PROMOTED)
         .exceptionally(late -> SILENT)
         .thenCompose(
             objection ->
                 objection.isEmpty()
-                    ? completedFuture(before.role() == Role.PRIMARY)
+                    ? completedFuture(opens)
                     : leaveClosed(before.closed(), objection));
   }
 
@@ -125,7 +137,8 @@ public final class Switchover {
   }
 
   private CompletableFuture<Survey> swap(WriteGate demoted, Survey ofNext) {
-    return Roles.set(old, demoted).thenCompose(all -> Roles.openStandby(next, ofNext.gate()));
+    return Roles.set(old, demoted)
+        .thenCompose(all -> Roles.openStandby(next, ofNext.gate(), () -> completedFuture(true)));
   }
 
   private void checkFollows(WriteGate gate) {
@@ -149,6 +162,10 @@ public final class Switchover {
 
   private long deadline() {
     return old.loop.nowNanos() + timeout.toNanos();
+  }
+
+  private <T> CompletableFuture<T> briefly(CompletableFuture<T> work) {
+    return within(work, next.interval.multipliedBy(INTERVALS_FOR_LAST_LOOK));
   }
 
   private <T> CompletableFuture<T> within(CompletableFuture<T> work) {

@@ -31,8 +31,10 @@ public record WriteGate(
 
   private static final long CLAIM_SPAN = 1L << 28;
 
-  /** Room for 65,536 claims while one command stalls, and for 262,144 generations. */
+  /** Room for 32,768 claims while one command stalls, and for over 170,000 generations. */
   private static final long GENERATION_SPAN = 1L << 44;
+
+  private static final long OPENING_LEAP = GENERATION_SPAN + GENERATION_SPAN / 2;
 
   private static final Comparator<WriteGate> BY_AGE =
       Comparator.comparingLong(WriteGate::generation)
@@ -53,8 +55,21 @@ public record WriteGate(
    * higher claim of the generation before, so the first claim after it leaps over those.
    */
   public WriteGate claimed(RandomGenerator random) {
-    long least = Math.max(term, generation + GENERATION_SPAN) + MOST_CHANGES_PER_CLAIM + 1;
-    long next = least + random.nextLong(CLAIM_SPAN);
+    return claimedAbove(Math.max(term, generation + GENERATION_SPAN), random);
+  }
+
+  /** A claim to open a standby. It leaps further, so that every claim above it shows it too. */
+  public WriteGate claimedToOpen(RandomGenerator random) {
+    return claimedAbove(Math.max(term, generation + OPENING_LEAP), random);
+  }
+
+  /** Whether an opening may be on its way. Tens of thousands of mirrors' claims look the same. */
+  public boolean isClaimedToOpen() {
+    return term > generation + OPENING_LEAP;
+  }
+
+  private WriteGate claimedAbove(long floor, RandomGenerator random) {
+    long next = floor + MOST_CHANGES_PER_CLAIM + 1 + random.nextLong(CLAIM_SPAN);
     return new WriteGate(generation, next, role, source, sourcesLoss, lastStandby);
   }
 
