@@ -29,6 +29,7 @@ import io.steadytail.protocol.net.Rights;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,6 +131,13 @@ public final class ControlLane implements Receiver {
   public void keepRole(WriteGate claim, Runnable saved) {
     if (participant != null) {
       participant.role().keep(claim, saved);
+    }
+  }
+
+  /** Tells a shard the highest gate that the node has noted. */
+  public void recallRole(Consumer<WriteGate> done) {
+    if (participant != null) {
+      participant.role().recall(done);
     }
   }
 

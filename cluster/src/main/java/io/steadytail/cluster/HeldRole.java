@@ -1,7 +1,6 @@
 package io.steadytail.cluster;
 
 import io.steadytail.cluster.wire.SavedFile;
-import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.replica.ShardStatus;
 import java.util.ArrayList;
@@ -13,43 +12,29 @@ import java.util.function.Consumer;
  * cluster's role outlasts the loss of all its data (R16).
  */
 final class HeldRole {
-  /**
-   * @param mirrored whether a mirror has ever read the cluster
-   */
-  record Saved(WriteGate gate, boolean mirrored) {
-    static final Saved NONE = new Saved(WriteGate.FIRST, false);
-
-    Saved with(Saved other) {
-      return new Saved(gate.orLater(other.gate), mirrored || other.mirrored);
-    }
-  }
+  record Saved(WriteGate gate) {}
 
   private final SavedFile<Saved> file;
 
   private final List<Runnable> waiting = new ArrayList<>();
   private boolean loaded;
   private boolean exists;
-  private Saved newest = Saved.NONE;
+  private WriteGate newest = WriteGate.FIRST;
 
   HeldRole(Site site) {
     file = new SavedFile<>(site.loop(), site.disk(), "role", Saved.class);
   }
 
   void note(List<ShardStatus> shards) {
-    WriteGate gate =
+    add(
         shards.stream()
             .flatMap(shard -> shard.gates().stream())
-            .reduce(WriteGate.FIRST, WriteGate::orLater);
-    boolean mirrored =
-        shards.stream()
-            .flatMap(shard -> shard.feedLagMillis().keySet().stream())
-            .anyMatch(FeedMessage.Hold::isOfMirror);
-    add(new Saved(gate, mirrored));
+            .reduce(WriteGate.FIRST, WriteGate::orLater));
   }
 
   /** An older file will do, since any file makes {@link #afterLoss} close a primary. */
   void keep(WriteGate claim, Runnable saved) {
-    add(new Saved(claim, false));
+    add(claim);
     whenLoaded(
         () -> {
           if (exists) {
@@ -60,8 +45,8 @@ final class HeldRole {
         });
   }
 
-  private void add(Saved news) {
-    Saved next = newest.with(news);
+  private void add(WriteGate news) {
+    WriteGate next = newest.orLater(news);
     if (!next.equals(newest)) {
       newest = next;
       whenLoaded(this::save);
@@ -69,7 +54,7 @@ final class HeldRole {
   }
 
   private void save() {
-    file.save(newest);
+    file.save(new Saved(newest));
     file.whenSaved(() -> exists = true);
   }
 
@@ -78,8 +63,11 @@ final class HeldRole {
    * left may have missed a switch.
    */
   void afterLoss(boolean ofEveryPartition, Consumer<WriteGate> done) {
-    whenLoaded(
-        () -> done.accept(ofEveryPartition ? newest.gate.inDoubt(newest.mirrored) : newest.gate));
+    whenLoaded(() -> done.accept(ofEveryPartition ? newest.inDoubt() : newest));
+  }
+
+  void recall(Consumer<WriteGate> done) {
+    whenLoaded(() -> done.accept(newest));
   }
 
   /** Most clusters never need the file. */
@@ -92,7 +80,7 @@ final class HeldRole {
     if (waiting.size() == 1) {
       file.load(
           saved -> {
-            newest = saved == null ? newest : newest.with(saved);
+            newest = saved == null ? newest : newest.orLater(saved.gate);
             loaded = true;
             exists = saved != null;
             waiting.forEach(Runnable::run);

@@ -7,6 +7,7 @@ import io.steadytail.engine.Store;
 import io.steadytail.engine.WritableStore;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.Mirrored;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
@@ -31,6 +32,7 @@ import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Peers;
+import io.steadytail.replica.peer.Watermarks;
 import io.steadytail.replica.serve.Desk;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +106,16 @@ public final class Shard implements ShardReplicas, Receiver {
   /** Call it before any map, to save what is known of the disk's files (R4). */
   public void recover(ClusterMap map, Provenance provenance, Runnable durable) {
     files = provenance;
-    holdings(map);
+    if (provenance == Provenance.COPIED) {
+      recover(map, WriteGate.FIRST, durable);
+    } else {
+      // They may go on with no order of a loss, which would bring the node's own gate (R16).
+      shard.moves().recallRole(noted -> shard.loop().execute(() -> recover(map, noted, durable)));
+    }
+  }
+
+  private void recover(ClusterMap map, WriteGate noted, Runnable durable) {
+    holdings(map).all().forEach(replica -> replica.partition.inherit(Watermarks.of(noted)));
     shard.store().whenDurable(durable);
   }
 

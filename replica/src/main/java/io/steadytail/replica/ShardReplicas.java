@@ -53,5 +53,8 @@ public interface ShardReplicas {
 
     /** Saves, apart from the data, that roles are in use (R16). It may answer on any thread. */
     void keepRole(WriteGate claim, Runnable saved);
+
+    /** Asks for the highest gate that is saved apart from the data. It may answer on any thread. */
+    void recallRole(Consumer<WriteGate> done);
   }
 }

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -268,6 +269,11 @@ final class Rig {
     @Override
     public void keepRole(WriteGate claim, Runnable saved) {
       saved.run();
+    }
+
+    @Override
+    public void recallRole(Consumer<WriteGate> done) {
+      done.accept(WriteGate.FIRST);
     }
 
     @Override

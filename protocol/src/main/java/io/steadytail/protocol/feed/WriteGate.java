@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * every claim that a mirror may yet make under the old role.
  *
  * @param term its holder's requests are admitted, unless the role is primary
- * @param source the cluster that a standby follows
+ * @param source the cluster that a standby follows. In another role it names none
  * @param sourcesLoss the mark of the last accepted loss there that it may follow
  * @param lastStandby the last generation in which the cluster was a standby, or zero if none is
  *     known
@@ -26,6 +26,10 @@ public record WriteGate(
   private static final UUID NO_SOURCE = new UUID(0, 0);
 
   public static final WriteGate FIRST = new WriteGate(0, NO_TERM, Role.PRIMARY, NO_SOURCE, 0, 0);
+
+  /** The first gate, once a mirror has read the cluster. It admits the same, and is just above. */
+  public static final WriteGate MIRRORED =
+      new WriteGate(0, NO_TERM, Role.PRIMARY, new UUID(0, 1), 0, 0);
 
   private static final int MOST_CHANGES_PER_CLAIM = 2;
 
@@ -90,8 +94,8 @@ public record WriteGate(
    * What to go on with, if a loss may have taken a later gate. A primary that has had a mirror or
    * another role may have missed a switch. It is closed, by a gate that any real change outranks.
    */
-  public WriteGate inDoubt(boolean mirrored) {
-    return role == Role.PRIMARY && (mirrored || !equals(FIRST)) ? closed() : this;
+  public WriteGate inDoubt() {
+    return role == Role.PRIMARY && !equals(FIRST) ? closed() : this;
   }
 
   private WriteGate closedIn(long next) {

@@ -36,19 +36,24 @@ public record Watermarks(
 
   /** To be inherited by a copy that may be from before a switch. */
   public Watermarks gateInDoubt() {
-    return of(
-        gate.inDoubt(
-            consumers.holds().stream()
-                .map(Consumers.Hold::name)
-                .anyMatch(FeedMessage.Hold::isOfMirror)));
+    return of(gate.inDoubt());
   }
 
   public Watermarks inheriting(Watermarks peer) {
     return new Watermarks(
-        gate.orLater(peer.gate),
+        lastingGate().orLater(peer.lastingGate()),
         Math.max(ceiling, peer.ceiling),
         Math.max(lapsed, peer.lapsed),
         loss.orLater(peer.loss),
         consumers.inheriting(peer.consumers));
+  }
+
+  /** A mirror's hold ends, but its standby may be promoted at any later time. */
+  private WriteGate lastingGate() {
+    boolean isFirstMirror =
+        gate.equals(WriteGate.FIRST)
+            && consumers.holds().stream()
+                .anyMatch(hold -> FeedMessage.Hold.isOfMirror(hold.name()));
+    return isFirstMirror ? WriteGate.MIRRORED : gate;
   }
 }

@@ -429,6 +429,11 @@ public final class Node {
     }
 
     @Override
+    public void recallRole(Consumer<WriteGate> done) {
+      loop.execute(() -> requireNonNull(controlLane).recallRole(done));
+    }
+
+    @Override
     public void superseded(long disk) {
       loop.execute(() -> requireNonNull(controlLane).onSuperseded(disk));
     }
