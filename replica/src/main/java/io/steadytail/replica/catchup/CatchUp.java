@@ -544,7 +544,7 @@ public final class CatchUp {
     long mark = Math.max(partition.accepted.held().mark(), forcedMark);
     if (afterLoss && forcedMark > 0) {
       // A peer that recorded this loss first has closed the gate, so an open one is the operator's.
-      if (state.watermarks().loss().mark() != forcedMark) {
+      if (!isRecorded(forcedMark)) {
         partition.inherit(state.watermarks().gateInDoubt());
       }
       state.inherit(AcceptedLoss.erasAfterUncounted(state.eras()));
@@ -565,6 +565,13 @@ public final class CatchUp {
       shard.store().whenDurable(() -> unsavedRebuilds--);
     }
     partition.spreadNews();
+  }
+
+  /** A peer that has gone on no longer shows its own mark, which may have been the highest. */
+  private boolean isRecorded(long forcedMark) {
+    long known = state.watermarks().loss().mark();
+    return known == forcedMark
+        || (known > forcedMark && round.pulled().values().stream().anyMatch(Standing::whole));
   }
 
   private void backOff() {
