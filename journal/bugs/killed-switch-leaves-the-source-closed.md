@@ -15,6 +15,8 @@ Likewise for two standbys: the operator may promote the old one just after the l
 A switch that is killed between the demotion and the opening leaves two standbys, until it is run again. `aSwitchThatIsKilledAfterTheDemotionLeavesAPrimary` is expected to fail.
 
 **Checked** by a checker (a model) who did not write it. It is sound while `promote` must always succeed, and the opener only looks at the standby. But the two can be ordered at the standby alone.
-The opener could first raise a mark there, which fails after a promotion. A `promote` that finds the mark would say that the source may be open, and need `--force`. That is left to try.
+The opener could first raise a mark there, which fails after a promotion. A `promote` that finds the mark would say that the source may be open, and need `--force`.
 
-A switch that gives up has this very race today. If it stalls after its last look, and the operator sees the source closed and promotes, both clusters then take writes (`norDoesOneThatStallsAfterItsLastLook`, expected to fail).
+That now orders [a switch that gives up](switch-misses-a-promotion.md#one-that-stalled-after-its-last-look). It was dropped for a killed one, on paper, since an order is not enough there.
+The operator knows that the switch is dead, sees the source closed, and promotes. If a mirror has opened the source in between, and removed its mark, both take writes though no command ran beside the promotion.
+If the mark stayed, every later promotion would need `--force`, and that would mean nothing. With two standbys, a mirror that opened one would likewise race the operator's promotion of the other.

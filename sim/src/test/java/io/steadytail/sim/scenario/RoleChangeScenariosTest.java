@@ -126,23 +126,115 @@ class RoleChangeScenariosTest extends StandbyScene {
     assertRefusesWrites(inEast);
   }
 
-  /** An open bug: see journal/bugs/killed-switch-leaves-the-source-closed.md. */
   @Scenario
-  void norDoesOneThatStallsAfterItsLastLook() throws Exception {
+  void norDoesOneThatStallsAfterItsLastLook() {
     Job mirror = markAndMirror();
     Job swap = swap(east, west);
     closeAndHideTheCheckpoint(swap);
     Gate opening = stopOpening(east).from(swap).awaitCatch();
     assertRefusesWrites(inEast);
-    promote().await();
-    mirror.refusal();
+    pass(1000);
 
+    assertThat(promote().refusal()).contains("a switch has given up", "--force");
     opening.deliver();
     swap.refusal();
 
-    done(inWest.put(KEY, 1));
-    KnownBug.expectFailure(
-        "PRIMARY", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED));
+    assertRefusesWrites(inWest);
+    done(inEast.put(KEY, 1));
+    regions.awaitCaughtUp(west);
+    assertThat(mirror.result).isNotDone();
+  }
+
+  @Scenario
+  void aPromotionThatStallsBeforeItsClaimSeesASwitchGiveUp() {
+    markAndMirror();
+    Job swap = swap(east, west);
+    closeAndHideTheCheckpoint(swap);
+    Job promotion = promote();
+    Gate claim = stopRaising(west, Role.STANDBY).from(promotion).awaitCatch();
+    Gate opening = stopOpening(east).from(swap).awaitCatch();
+
+    claim.deliver();
+
+    assertThat(promotion.refusal()).contains("a switch has given up");
+    opening.deliver();
+    swap.refusal();
+    assertRefusesWrites(inWest);
+  }
+
+  @Scenario
+  void aSwitchThatGivesUpSeesAPromotionThatHasOnlyClaimedThoughAMirrorHasSince() {
+    markAndMirror();
+    Job swap = swap(east, west);
+    closeAndHideTheCheckpoint(swap);
+    Job promotion = promote();
+    Gate opening = stopOpening(west).awaitCatch();
+    regions.mirror(east, west);
+
+    assertThat(swap.refusal()).contains("a promotion has begun");
+    opening.deliver();
+    promotion.await();
+
+    assertRefusesWrites(inEast);
+  }
+
+  @Scenario
+  void aSwitchLooksAgainOnceTheStandbyHasNotedItsOpening() {
+    markAndMirror();
+    Job swap = swap(east, west);
+    closeAndHideTheCheckpoint(swap);
+    Gate noting = new Gate(west, mirrored(Request.class)).from(swap).awaitCatch();
+    Gate looking = stop(west, FeedMessage.RaiseGates.class).from(swap);
+    noting.deliver();
+    looking.awaitCatch();
+    promoteByForce();
+
+    looking.deliver();
+
+    assertThat(swap.refusal()).contains("was promoted");
+    assertRefusesWrites(inEast);
+  }
+
+  @Scenario
+  void aSwitchThatHasOpenedItsSourceLeavesTheStandbyFreeToBePromoted() {
+    Job mirror = markAndMirror();
+    Job swap = swap(east, west);
+    closeAndHideTheCheckpoint(swap);
+    mirror.kill();
+    assertThat(swap.refusal()).contains("did not catch up");
+
+    promote().await();
+  }
+
+  @Scenario
+  void soDoesAKilledOneOnceTheMirrorHasSeenItsOpeningOutranked() {
+    markAndMirror();
+    Job swap = swap(east, west);
+    closeAndHideTheCheckpoint(swap);
+    Gate opening = stopOpening(east).from(swap).awaitCatch();
+    swap.kill();
+    regions.start(east, Roles::close).await();
+    pass(1000);
+
+    promote().await();
+
+    opening.deliver();
+    assertRefusesWrites(inEast);
+  }
+
+  @Scenario
+  void aSwitchGivesUpThoughAnotherMirrorTakesOverJustThen() {
+    markAndMirror();
+    Job swap = swap(east, west);
+    closeAndHideTheCheckpoint(swap);
+    Gate noting = new Gate(west, mirrored(Request.class)).from(swap).awaitCatch();
+    regions.mirror(east, west);
+    pass(100);
+
+    noting.deliver();
+
+    assertThat(swap.refusal()).contains("did not catch up");
+    done(inEast.put(KEY, 1));
   }
 
   @Scenario
@@ -452,7 +544,7 @@ class RoleChangeScenariosTest extends StandbyScene {
   /** The switch gives up, and its opening arrives once the mirror has gone. */
   private void assertOutranks(Job mirror, Job swap, Gate toSource) {
     Gate opening = stopOpening(east).from(swap).awaitCatch();
-    promote().await();
+    promoteByForce();
     pass(3000);
 
     toSource.lift();
@@ -584,6 +676,10 @@ class RoleChangeScenariosTest extends StandbyScene {
     assertThat(done(inWest.get(KEY))).isEqualTo(Regions.ABSENT);
     assertThat(done(inWest.get("hash"))).isEqualTo(Regions.ABSENT);
     assertThat(mirror.refusal()).contains("may not");
+  }
+
+  private void promoteByForce() {
+    regions.start(west, site -> Roles.promote(site, true)).await();
   }
 
   private Job promoteWithoutTheSource() {

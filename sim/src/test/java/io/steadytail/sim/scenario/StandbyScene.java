@@ -135,8 +135,12 @@ abstract class StandbyScene {
   }
 
   Gate stopRaising(Role role) {
+    return stopRaising(east, role);
+  }
+
+  static Gate stopRaising(SimCluster cluster, Role role) {
     return new Gate(
-        east,
+        cluster,
         message -> message instanceof FeedMessage.RaiseGates raise && raise.gate().role() == role);
   }
 
