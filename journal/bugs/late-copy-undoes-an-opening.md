@@ -11,3 +11,11 @@
 **Test.** `RoleChangeScenariosTest.aForcedCopyThatCatchesUpLateDoesNotUndoAnOpening`.
 
 **Cost.** None.
+
+## When the copies started at different times
+
+**Found by** that test, once a change let the simulated nodes start a millisecond apart, as real ones do.
+
+**Cause.** A forced loss takes the highest of its copies' marks, which are times. A peer that has gone on no longer shows its own. So the late copy came to a lower mark, and took the recorded loss for another.
+
+**Fix.** A higher recorded mark counts too, if a peer that it has pulled from is whole. Any higher mark would not do, since it may be that of an earlier loss which the map counted.

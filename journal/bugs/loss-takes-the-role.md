@@ -41,7 +41,23 @@ A replica that records a forced loss closes its partition by the same rule (`Wri
 
 **What remains.** Disks that never saw a role or a mirror are those of an ordinary primary, which must open. `aFirstRoleOutlastsEveryDiskThatKnewOfIt` and `forcedCopiesFromBeforeTheFirstMirrorOpenNoSecondPrimary` are expected to fail.
 No node can tell the two apart. To close both would only ask for a second word, `standby open`, from the operator who has just given `--force` or `accept-loss`, and every cluster without a standby would have to give it too.
-A forced copy also opens if its cluster never changed its role, and it was made after a mirror's hold had run out.
 
 **Checked** by a checker (a model) who did not write it. No node can tell the two apart, but that shows only that a cure has a price: closing both is safe. So it stays a known issue.
-The last case has a cure that is left to try. The copy's `role` file still says that a mirror has read the cluster, but `Watermarks.gateInDoubt` asks only the partition's holds.
+
+## Forced copies ignored some of what their disks showed
+
+**Found by** the same checker, by reading, and then shown in the simulator.
+
+**Cause.** A forced copy went by its partition's gate and holds. But a mirror's hold goes with the first purge after its `--keep`, and the `role` file was not asked.
+
+**Fix.** A mirror's first hold raises the partition's gate to `WriteGate.MIRRORED`, which admits the same and never ends. It spreads, and reaches the `role` file, as any gate does. So the separate note of a mirror is gone.
+A shard whose files were adopted on an operator's word also takes the gate of the `role` file, before it shows anything to its peers.
+
+**Dropped,** on paper: to ask only the `role` file. Nodes that joined after the hold had ended would know nothing.
+
+**Tests.** `norDoCopiesFromAfterTheMirrorsHoldRanOut` and `norDoesDataFromBeforeTheFirstMirrorBesideALaterControlFolder`.
+
+**Cost.** Such a primary needs `standby open` after a forced adoption, however long ago its mirror ran. No format changes, and 0.4.0 takes that gate for a primary's.
+
+**What no store can tell.** Take two histories that are the same until whole folders are copied. In one, a standby is then set up and promoted. In the other, none ever is. In both, the originals are lost and the copies are adopted.
+The nodes start from the same bytes, and know no address of the standby, so they must do the same in both. Only the operator knows which it was. Copies from after a hold that ended under 0.4.0 are like those, since that release kept no trace.

@@ -367,6 +367,42 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   @Scenario
+  void norDoCopiesFromAfterTheMirrorsHoldRanOut() {
+    regions.keep = Duration.ofSeconds(1);
+    List<SimNode> nodes = east.members();
+    Runnable forgetControl = copy(nodes.stream().map(node -> node.disks().getFirst()));
+    markAndMirror().kill();
+    done(inEast.put(KEY, 1));
+    done(inEast.delete(KEY));
+    awaitPurge(east); // That removes the hold.
+    pass(1000);
+    Runnable putBack = copyTheSource();
+    promote().await();
+
+    adoptByForce(
+        () -> {
+          putBack.run();
+          forgetControl.run(); // As on nodes that joined later.
+        });
+
+    assertRefusesWrites(inEast);
+  }
+
+  @Scenario
+  void norDoesDataFromBeforeTheFirstMirrorBesideALaterControlFolder() {
+    Runnable putBack = copy(east.members().stream().flatMap(node -> node.disks().stream().skip(1)));
+    markAndMirror().kill();
+    pass(3000);
+    promote().await();
+
+    adoptByForce(putBack);
+
+    assertRefusesWrites(inEast);
+    regions.start(east, Roles::open).await();
+    done(inEast.put(KEY, 1));
+  }
+
+  @Scenario
   void forcedCopiesOfAClusterThatNeverHadARoleTakeWrites() {
     adoptByForce(copyTheSource());
 
