@@ -12,10 +12,17 @@
 
 **Cost.** The next incremental backup copies those partitions in full, as it already did without a name.
 
-## A consumer that follows has no such cure
+## A consumer that follows
 
-It is owed every delete. While it spends a minute on a batch, either a key that it holds is deleted and purged, or another key is. The nodes then know only that something was purged, so it must list again.
-To tell more they would have to keep deletes for it. That is what a name does. It costs the nodes memory, so a mere reader can't ask for it.
+It is owed every delete. While it spends a minute on a batch, either a key that it holds is deleted and purged, or another key is. The nodes then know only that something was purged, so the `relist` must come.
+To tell more they would have to keep deletes for it. That is what a name does.
 
-**Checked** by a checker (a model) who did not write it. It is sound that the nodes can't say which key went, so the `relist` must come. It does not follow that the listing must be thrown away.
-Today such a follower may never get a partition's later keys. Left to try: let it finish, as a backup does, and then list again. A reader that kept the keys which it had given in that listing could also find the deletes itself.
+At first this was taken to mean that it has no cure. A checker (a model) saw that the listing need not be thrown away, and that such a follower might never get a partition's later keys.
+
+**Fix.** Every reader now finishes a listing that it began. A follower's next pass then finds its cursor overtaken, and lists again, with fewer partitions at once. It counts as caught up only after a listing that no purge overtook.
+
+**Failed at first.** A partition that had waited for its turn was overtaken before its first key, and so never caught up. Such a listing now begins afresh (`Track.putOff`). Its era can't just be moved on in silence, since a mirror looks for stray keys at the `relist`.
+
+**Tests.** `OutrunFeedScenariosTest.aFollowerWithoutANameGetsEveryKeyAndThenHearsOfWhatWasPurged`. `CrowdedFeedScenariosTest.aListingThatPurgesKeepOvertakingTakesFewerPartitionsAtOnce` now waits until every partition has caught up, which a `listed` no longer shows.
+
+**Cost.** A follower hears of a purged delete only once its listing has ended. While one partition takes it over a minute beside deletes, it still lists again and again.

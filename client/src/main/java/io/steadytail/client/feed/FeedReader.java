@@ -223,7 +223,7 @@ public final class FeedReader {
 
     /**
      * How many partitions may be listed at once. All at once share their reads of the disk, but
-     * each then takes longer, and a listing that a purge overtakes starts again.
+     * each then takes longer, and a listing that a purge overtakes is repeated.
      */
     private int width = Integer.MAX_VALUE;
 
@@ -258,6 +258,7 @@ public final class FeedReader {
         } else if (walks
             ? passes.size() >= WALKS_PER_ROUND
             : track.awaitsListing() && listings >= width) {
+          track.putOff();
           tracks.add(track);
           continue;
         }
@@ -319,9 +320,8 @@ public final class FeedReader {
       passes.forEach(
           (track, pass) -> {
             noteSkip(pass);
-            boolean wasBeingListed = track.isBeingListed();
             track.end(pass, step);
-            if (wasBeingListed && track.awaitsListing()) {
+            if (track.wasListedTooSlowly()) {
               width = Math.clamp(track.listedAmong / 4, 1, width);
             }
             if (pass.stage() == Pass.Stage.FAILED || !pass.unread().isEmpty()) {

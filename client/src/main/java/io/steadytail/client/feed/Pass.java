@@ -123,8 +123,8 @@ final class Pass {
   }
 
   /**
-   * For a consumer that is owed no delete from after its listing began. A purge then leaves its
-   * cursor overtaken, so that it lists again when it next resumes (R15).
+   * For a listing that is owed no delete from after it began. A purge then leaves the cursor
+   * overtaken, so that the first pass after the listing begins another (R15).
    */
   void outlastPurges() {
     outlastsPurges = true;

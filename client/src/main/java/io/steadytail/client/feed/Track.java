@@ -39,6 +39,9 @@ final class Track {
   /** Whether this reader began the listing, which so has no key that was deleted before it. */
   private boolean beganListing;
 
+  /** Whether its listing has waited for others. If a purge came meanwhile, it begins afresh. */
+  private boolean wasPutOff;
+
   /** By node, for the logs that it has been behind in. */
   private final Map<Integer, Chase> chases = new TreeMap<>();
 
@@ -60,6 +63,7 @@ final class Track {
   private boolean behind;
   private boolean lapped;
   private boolean keepsUp;
+  private boolean listedTooSlowly;
   private int misses;
   private int avoided = Member.NONE;
   private int passesToAvoid;
@@ -101,7 +105,7 @@ final class Track {
             progress,
             walks ? Manner.BY_KEY : manner,
             skipsExisting);
-    if (mustEnd && beganListing) {
+    if (beganListing && progress.listing() && !wasPutOff) {
       pass.outlastPurges();
     }
     if (!walks) {
@@ -131,8 +135,17 @@ final class Track {
     return progress.listing() && progress.places().isEmpty();
   }
 
+  void putOff() {
+    wasPutOff = awaitsListing();
+  }
+
   boolean isBeingListed() {
     return progress.listing() && !progress.places().isEmpty();
+  }
+
+  /** Whether its last pass ended a listing that must be repeated. */
+  boolean wasListedTooSlowly() {
+    return listedTooSlowly;
   }
 
   /** Whether its last pass caught up. */
@@ -146,6 +159,7 @@ final class Track {
   }
 
   void end(Pass pass, FeedStep step) {
+    listedTooSlowly = false;
     if (pass.stage() == Pass.Stage.FAILED) {
       int either = misses++ % 2 == 0 ? pass.partner : pass.source;
       avoided = pass.blamed() == Member.NONE ? either : pass.blamed();
@@ -154,8 +168,12 @@ final class Track {
       unread = Map.of();
       return;
     }
+    wasPutOff = false;
     int earlier = step.events.size();
+    boolean wasBeingListed = isBeingListed();
     progress = pass.finish(step.events);
+    listedTooSlowly =
+        wasBeingListed && (pass.catchesUp() ? pass.outlastedAPurge() : awaitsListing());
     List<FeedEvent> events = step.events.subList(earlier, step.events.size());
     beganListing |= !events.isEmpty() && events.getFirst() instanceof FeedEvent.Relist;
     if (lapped || pass.catchesUp()) {

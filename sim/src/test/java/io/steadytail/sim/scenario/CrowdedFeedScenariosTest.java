@@ -46,7 +46,7 @@ class CrowdedFeedScenariosTest extends Scene {
     SimConsumer consumer =
         cluster.newConsumer(FeedScenariosTest.QUICK.withInterval(Duration.ofMillis(30)));
     // Its link carries one key in 4 ms.
-    for (int turn = 0, taken = 0; !hasListedAll(consumer); turn++) {
+    for (int turn = 0, taken = 0; !consumer.hasCaughtUpTo(0); turn++) {
       assertThat(turn).as("the listing never ends").isLessThan(4000);
       taken = Math.min(taken + 1, consumer.events().size());
       consumer.stallAt(taken + 1);
@@ -57,15 +57,6 @@ class CrowdedFeedScenariosTest extends Scene {
     }
 
     assertThat(consumer.events()).anyMatch(CrowdedFeedScenariosTest::isOvertaking);
-  }
-
-  private boolean hasListedAll(SimConsumer consumer) {
-    return consumer.events().stream()
-            .filter(FeedEvent.Listed.class::isInstance)
-            .map(FeedEvent::partition)
-            .distinct()
-            .count()
-        == cluster.map().placements().size();
   }
 
   private static boolean isOvertaking(FeedEvent event) {

@@ -79,6 +79,25 @@ class OutrunFeedScenariosTest extends Scene {
     assertThat(consumer.valueOf(KEY)).isNull();
   }
 
+  @Scenario
+  void aFollowerWithoutANameGetsEveryKeyAndThenHearsOfWhatWasPurged() {
+    put(KEY);
+    putMany("ride", 2 * HOT_KEYS, 100);
+    start(FeedScenariosTest.QUICK);
+    outrunUntil(() -> consumer.valueOf(KEY) != null, NOTHING);
+    purge(KEY);
+
+    outrunUntil(
+        () -> consumer.events().stream().anyMatch(FeedEvent.Listed.class::isInstance),
+        () -> purge("gone" + rounds));
+
+    assertThat(IntStream.range(0, 2 * HOT_KEYS))
+        .allMatch(i -> consumer.valueOf("ride" + i) != null);
+    outrunUntil(() -> consumer.hasCaughtUpTo(0), NOTHING);
+    assertThat(consumer.valueOf(KEY)).isNull();
+    consumer.crash();
+  }
+
   private void purge(String key) {
     put(key);
     delete(key);
