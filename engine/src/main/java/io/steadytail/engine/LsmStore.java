@@ -174,6 +174,11 @@ public final class LsmStore implements WritableStore, AutoCloseable {
   }
 
   @Override
+  public boolean hasRoomForKeysUnderWay(long bytes) {
+    return index.hasRoomForKeysUnderWay(bytes);
+  }
+
+  @Override
   public double indexShare() {
     return index.shareOfBudget();
   }

@@ -42,6 +42,11 @@ public final class MemoryBudget {
         (double) ownBytes / MOST_INDEX_BYTES_PER_STORE);
   }
 
+  /** How much more of the budget it would take if every store's index grew by so much. */
+  public double shareOfGrowth(long bytesEach) {
+    return (double) bytesEach * stores / Math.max(1, indexBytes);
+  }
+
   /** Counts a partition that gets its first key (1), or loses its last (-1). */
   public void countPartition(int sign) {
     partitions.addAndGet(sign);

@@ -59,6 +59,9 @@ public interface Store {
   /** Whether to admit a client's write. It says {@link Put#BUSY} well before a put does. */
   Put room(boolean newKey, boolean tombstone);
 
+  /** Whether to admit a new key, beside admitted writes that may add so much to the index. */
+  boolean hasRoomForKeysUnderWay(long bytes);
+
   EngineStats stats();
 
   /** How much of its budget the index uses. From 1, new keys are refused. */

@@ -31,6 +31,7 @@ public final class Index {
   private static final int SLABS_PER_TRIM = 2;
   private static final int LEAST_BYTES_PER_KEY = 40;
   private static final double SHARE_FOR_COPIES = 1.25;
+  private static final double SHARE_WITH_KEYS_UNDER_WAY = 1.0625;
 
   /** Hears which stored values the index points to. */
   public interface Usage {
@@ -349,6 +350,14 @@ public final class Index {
    */
   public boolean isFull(boolean forCopy) {
     return shareOfBudget() >= (forCopy ? SHARE_FOR_COPIES : 1);
+  }
+
+  /**
+   * Whether keys of so many bytes would leave most of the room for copies. Keys count only once
+   * they are durable, so a burst that was admitted all at once could use that room up.
+   */
+  public boolean hasRoomForKeysUnderWay(long bytes) {
+    return shareOfBudget() + budget.shareOfGrowth(bytes) < SHARE_WITH_KEYS_UNDER_WAY;
   }
 
   /**

@@ -66,6 +66,11 @@ public final class Reservations {
     private final ReservedVersions.Heap stranded = new ReservedVersions.Heap();
 
     private final EndedWrites ended = new EndedWrites();
+
+    /** What the writes that are under way may add to the index. */
+    public long indexBytes() {
+      return open.indexBytes();
+    }
   }
 
   Reservations(Partition partition) {

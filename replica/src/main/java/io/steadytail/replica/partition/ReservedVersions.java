@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ReservedVersions {
   private static final int HEAP_BYTES_EACH = 200;
   private static final int ENCODED_BYTES_EACH = 32;
+  private static final int INDEX_BYTES_EACH = 64;
   private static final int FEWEST_BUCKETS = 4;
   private static final int MOST_OF_ONE_KEY = 16;
 
@@ -85,6 +86,12 @@ final class ReservedVersions {
   /** What several of these take together. */
   static final class Heap {
     private long bytes;
+    private long indexBytes;
+
+    /** What they would add to the index, if all were of new keys. */
+    long indexBytes() {
+      return indexBytes;
+    }
   }
 
   ReservedVersions(Heap heap, int mostBytes) {
@@ -316,6 +323,7 @@ final class ReservedVersions {
   private void count(byte[] key, int change) {
     size += change;
     heap.bytes += (long) change * (HEAP_BYTES_EACH + key.length);
+    heap.indexBytes += (long) change * (INDEX_BYTES_EACH + key.length);
     encodedBytes += (long) change * (ENCODED_BYTES_EACH + key.length);
   }
 

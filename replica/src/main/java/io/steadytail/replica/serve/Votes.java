@@ -199,15 +199,22 @@ final class Votes {
       return;
     }
     Reason refusal =
-        pacer.admitWrite()
-            ? holdups.reasonFor(store.room(entry == null, read.want() == Want.TO_DELETE))
-            : Reason.BUSY;
+        pacer.admitWrite() ? lackOfRoom(entry == null, read.want() == Want.TO_DELETE) : Reason.BUSY;
     counters.add(refusal == null ? Event.VERSION_READS : Event.WRITES_REFUSED, 1);
     if (refusal == null) {
       reserving.propose(link, partition, read, entry, now, arrivedNanos);
     } else {
       Holdups.decline(link, read.id(), refusal);
     }
+  }
+
+  private @Nullable Reason lackOfRoom(boolean newKey, boolean tombstone) {
+    Reason refusal = holdups.reasonFor(store.room(newKey, tombstone));
+    if (refusal != null || !newKey) {
+      return refusal;
+    }
+    long underWay = shard.reservationBudget().indexBytes();
+    return store.hasRoomForKeysUnderWay(underWay) ? null : Reason.BUSY;
   }
 
   /** Someone waits for a backup, so it gets a move's floor rather than a trickle. */

@@ -41,6 +41,26 @@ class FullIndexScenariosTest extends Scene {
   }
 
   @Scenario
+  void aBurstOfNewKeysLeavesTheRoomForCopies() {
+    List<SimClient> writers = IntStream.range(0, 6).mapToObj(_ -> newClient()).toList();
+    writers.forEach(writer -> saved(startPut(writer, KEY)));
+    List<String> keys = IntStream.range(0, 360).mapToObj(key -> "long".repeat(60) + key).toList();
+    for (int i = 0; i < keys.size(); i++) {
+      SimClient writer = writers.get(i % writers.size());
+      writer.put(keys.get(i), 20, Expiry.NEVER, Duration.ofSeconds(1), NOTHING);
+    }
+    pass(2000);
+
+    assertThat(cluster.members())
+        .allMatch(
+            node -> node.storeOf(0).replication().hasRoomForCopy(true), "has room for copies");
+    List<String> held = keys.stream().filter(key -> entryOn(a, key) != null).toList();
+    held.forEach(this::delete);
+    held.forEach(this::awaitPurge);
+    assertEveryPairReads("later", put("later"));
+  }
+
+  @Scenario
   void aReplicaThatWasAwayTakesAllThatTheOthersAdmitted() {
     c.crash();
     int keys = fill();

@@ -11,7 +11,6 @@ import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimConsumer;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,7 +70,7 @@ class StandbyExpiryScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void aStandbyThatFilledWithExpiringKeysGoesOnOnceTheyHaveExpired() throws Exception {
+  void aStandbyThatFilledWithExpiringKeysGoesOnOnceTheyHaveExpired() {
     foundWithAStandbyIndexOf(64 << 10);
     markAndMirror();
     List<String> keys = IntStream.range(0, 500).mapToObj(key -> "long".repeat(60) + key).toList();
@@ -90,13 +89,8 @@ class StandbyExpiryScenariosTest extends StandbyScene {
           .allMatch(entry -> entry == null || entry.isTombstone());
     }
     done(inEast.put(KEY, 2));
-    // An open bug: the replicas are now full of different tombstones, and purge none.
-    KnownBug.expectFailure(
-        "milliseconds to catch up",
-        () -> {
-          regions.awaitCaughtUp(west);
-          assertThat(done(inWest.get(KEY))).isEqualTo(2);
-        });
+    regions.awaitCaughtUp(west);
+    assertThat(done(inWest.get(KEY))).isEqualTo(2);
   }
 
   @Scenario
