@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * A mirror's writes. Each key has one at a time, which is repeated until it is acknowledged. Of the
  * states that wait behind it, only the last is written.
  *
- * <p>A write that keeps failing is <i>stuck</i>, and gives up its place. In each partition one of
- * those keeps trying, and the rest stand back until it succeeds.
+ * <p>A write that keeps failing is <i>stuck</i>, and gives up its place. In each {@link Line} one
+ * of those keeps trying, and the rest stand back until it succeeds. The trouble may be that key's
+ * alone, so each of its attempts also gives another a turn.
  */
 final class Writes {
   /** They may all wait at one shard that paces them, and with 512 it would take itself for full. */
@@ -35,7 +36,7 @@ final class Writes {
 
   private static final int INTERVALS_UNTIL_STUCK = 20;
 
-  /** With more, the trouble is taken to be the partition's, and its new writes don't even try. */
+  /** With more, the trouble is taken to be the line's, and its new writes don't even try. */
   private static final int MOST_STUCK_KEYS = 64;
 
   /** Hears of one state that was added. */
@@ -58,6 +59,9 @@ final class Writes {
     }
   }
 
+  /** Deletes don't wait for puts, since a full standby takes none until deletes have made room. */
+  private record Line(int partition, boolean ofDeletes) {}
+
   private final Site standby;
   private final Coordinator writer;
   private final Map<ByteBuffer, Next> waiting = new HashMap<>();
@@ -66,12 +70,12 @@ final class Writes {
   /** The keys that wait, and are not under way. */
   private final Queue<ByteBuffer> ready = new ArrayDeque<>();
 
-  /** By the standby's partition. The first of each is the one that keeps trying. */
-  private final Map<Integer, List<Flight>> stuck = new HashMap<>();
+  /** For each line that has a write that keeps trying, those that stand back. */
+  private final Map<Line, Queue<Flight>> stuck = new HashMap<>();
 
   private int stuckWrites;
 
-  /** Those whose partition is no longer stuck. */
+  /** Those whose line is no longer stuck, or whose turn it is. */
   private final Queue<Flight> freed = new ArrayDeque<>();
 
   Writes(Site standby, Coordinator writer) {
@@ -107,14 +111,15 @@ final class Writes {
   private final class Flight {
     private final Next state;
     private final byte[] key;
-    private final int partition;
+    private final Line line;
     private long startNanos;
     private boolean probes;
+    private boolean hasTurn;
 
     Flight(Next state) {
       this.state = state;
       key = state.key;
-      partition = standby.map().partitionOf(key);
+      line = new Line(standby.map().partitionOf(key), state.put == null);
     }
 
     void start() {
@@ -125,7 +130,7 @@ final class Writes {
     private void end() {
       if (probes) {
         stuckWrites--;
-        requireNonNull(stuck.remove(partition)).stream().skip(1).forEach(freed::add);
+        freed.addAll(requireNonNull(stuck.remove(line)));
       }
       ByteBuffer name = ByteBuffer.wrap(key);
       underWay.remove(name);
@@ -148,18 +153,36 @@ final class Writes {
     }
 
     private boolean standsBack() {
-      long triedNanos = standby.loop.nowNanos() - startNanos;
-      boolean overdue = triedNanos >= INTERVALS_UNTIL_STUCK * standby.interval.toNanos();
-      boolean hopeless = stuck.getOrDefault(partition, List.of()).size() >= MOST_STUCK_KEYS;
-      if (probes || !(overdue || hopeless)) {
+      Queue<Flight> behind = stuck.get(line);
+      if (probes) {
+        giveTurn(requireNonNull(behind).poll());
         return false;
       }
-      probes = !stuck.containsKey(partition);
-      stuck.computeIfAbsent(partition, absent -> new ArrayList<>()).add(this);
+      long triedNanos = standby.loop.nowNanos() - startNanos;
+      boolean overdue = triedNanos >= INTERVALS_UNTIL_STUCK * standby.interval.toNanos();
+      boolean hopeless = !hasTurn && behind != null && 1 + behind.size() >= MOST_STUCK_KEYS;
+      if (!(overdue || hopeless)) {
+        return false;
+      }
+      hasTurn = false;
+      probes = behind == null;
+      if (behind == null) {
+        stuck.put(line, new ArrayDeque<>());
+      } else {
+        behind.add(this);
+      }
       stuckWrites++;
       state.waiters.forEach(Waiter::onStuck);
       standby.loop.execute(Writes.this::startMore);
       return !probes;
+    }
+
+    private void giveTurn(@Nullable Flight next) {
+      if (next != null) {
+        next.hasTurn = true;
+        freed.add(next);
+        standby.loop.execute(Writes.this::startMore);
+      }
     }
 
     private void write(FeedEvent.@Nullable Put put, Runnable done) {
