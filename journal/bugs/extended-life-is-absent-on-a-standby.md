@@ -19,7 +19,7 @@ An independent tester (a model) then showed two outages on real processes.
 - **A standby that filled with expiring keys never recovered.** After all had expired, 0 of 100 later writes were copied, against 100 to a standby of 0.4.0. Only the mirror's deletes could make room. But with 64 stuck writes, all new ones stand back (`Writes.standsBack`), and the one that keeps trying is a put that needs room.
 - **After a switch, keys that had expired long before were refused.** Named consumers kept the old primary's tombstones. The new primary had purged its own, so its mirror had no delete to bring. At a lag of 0.3 s, 20 of 20 such keys were refused.
 
-`StandbyExpiryScenariosTest` has both: `aStandbyThatFilledWithExpiringKeysGoesOnOnceTheyHaveExpired` and `aKeyThatExpiredBeforeASwitchIsAbsentFromTheNewStandby`. Each failed in 5 of 5 seeds with the change. Without it the second passes. In the first, the values are swept again, but it meets [another stall](#still-open-a-small-index-stays-full-of-tombstones).
+`StandbyExpiryScenariosTest` has both: `aStandbyThatFilledWithExpiringKeysGoesOnOnceTheyHaveExpired` and `aKeyThatExpiredBeforeASwitchIsAbsentFromTheNewStandby`. Each failed in 5 of 5 seeds with the change. Without it the second passes. In the first, the values are swept again, and it met [another stall](burst-takes-the-room-for-copies.md), which is fixed.
 
 Two quick repairs were dropped on paper, and neither was run:
 
@@ -31,8 +31,12 @@ So was a comparison of the expiry with the mirror's checkpoint. That is a key of
 **Left to try.** A standby must get the room of expired keys back without its mirror, and must tell a tombstone that it made as a standby from one that it made as a primary. Their versions don't say.
 It might make none if the feed gave a due value with its expiry, and the mirror replaced one without expiring it.
 
-## Still open: a small index stays full of tombstones
+## Dropped on paper: refuse a read, and change nothing else
 
-The first scenario's standby has an index of 64 KiB, which 196 of its keys fill. Once they were swept, the mirror wrote more, and the replicas were left with 232, 251 and 243 tombstones. All three stayed full, and purged none in 84 s, with eras of 50 ms.
-The likely cause, which is not confirmed: the mirror's burst of up to 448 writes outruns the room that is kept for copies, so the replicas can't become equal, as a purge needs.
-It is not known whether an index of a real size, or 0.4.0, can stall so. The scenario's last step is expected to fail.
+The idea: a standby refuses to say "absent" of a key whose life ended after the time that its mirror has copied up to. It was not built.
+
+- The sweep replaces a due value by a tombstone at once, and that keeps no time. To refuse every expiry's tombstone is the second outage above.
+- The purge then takes the tombstone, and nothing tells the key from one that never was. A mirror that is away for minutes brings the wrong answer back.
+- A partition could keep the latest expiry that it has swept, and refuse every "absent" while the mirror is behind that. This gives no wrong answer. But where keys expire all the time, it refuses nearly every read of an absent key.
+
+What might work is that mark, with a sweep that stays behind the mirror's time unless room is short. Each partition would need to be told that time, and to save and hand on the mark. That is a change of the protocol and of the saved state.
