@@ -94,4 +94,4 @@ A third reviewer (a model) read the changes that came after the second.
 | `Aftermath.dropStaleSeeds` (6e7c0aa0) | Right. It restarts only a new node whose seed is both gone and unlisted, which happened twice in 150 seeds with `--membership`. With a planted wait for listed dead seeds, the same 8 of those seeds failed with it and without |
 | `MembershipIT`, `CatchUpTest` (b53b7b68) | As strict about data, and weaker about availability because the promise is. Both demand the wait, and `MembershipIT` then reads every key. `RemovalIT` still removes a dead node without an operator's word |
 | The ending of two scenarios of `TrusteeScenariosTest` (6e642682) | **Too weak.** It looked only at the snapshot's node, and gave up all three disks unasked. Now no pair may answer, the word covers only the disks that are named, and all three must record the loss |
-| The expected failure in `StandbyExpiryScenariosTest` (05b2531b) | **Too wide.** Any stall of the mirror matched it, even its death. It should first show that the mirror runs, and that the index is full of tombstones |
+| The expected failure in `StandbyExpiryScenariosTest` (05b2531b) | Too wide: any stall of the mirror matched it. It is a plain test now that [the bug](bugs/burst-takes-the-room-for-copies.md) is fixed |
