@@ -13,6 +13,7 @@ import io.steadytail.protocol.collection.Result;
 import io.steadytail.protocol.collection.Verb;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -53,10 +54,10 @@ public final class Op<T> {
 
   /**
    * Any command on a collection, by Redis's words after the key. A word is an array, or else is
-   * taken as text.
+   * taken as text. A random choice is made anew with each call of this.
    */
   public static Op<Result> command(Verb verb, List<?> words) {
-    return command(verb, words, 0);
+    return command(verb, words, ThreadLocalRandom.current().nextLong());
   }
 
   static Op<Result> command(Verb verb, List<?> words, long seed) {

@@ -8,10 +8,13 @@ import io.steadytail.client.ClientSettings;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Geo;
 import io.steadytail.client.Hashes;
+import io.steadytail.client.Op;
 import io.steadytail.client.Sets;
 import io.steadytail.client.SortedSets;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.client.WrongValueException;
+import io.steadytail.protocol.collection.Result;
+import io.steadytail.protocol.collection.Verb;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.io.IOException;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -92,6 +96,19 @@ class TypesTest {
         .isFalse();
     assertThat(store.run(key, Hashes.get(b("state")))).isEmpty();
     assertThat(store.run(key, Hashes.get(b("rides"))).orElseThrow()).isEqualTo(b("7"));
+  }
+
+  @Test
+  void eachNewCommandOfTheJavaClientMakesItsOwnRandomChoice() {
+    byte[] set = b("java:drawn");
+    store.run(set, Op.command(Verb.SADD, IntStream.range(0, 100).boxed().toList()));
+
+    assertThat(
+            Stream.generate(() -> store.run(set, Op.command(Verb.SRANDMEMBER, List.of())))
+                .limit(50)
+                .map(drawn -> new String(((Result.Bytes) drawn).value(), UTF_8))
+                .distinct())
+        .hasSizeGreaterThan(10);
   }
 
   @Test
