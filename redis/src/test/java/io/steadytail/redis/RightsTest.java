@@ -119,6 +119,24 @@ class RightsTest {
   }
 
   @Test
+  void aReaderMayReadUnderAWatch() throws IOException {
+    String script = "EVAL_RO \"return redis.call('GET', KEYS[1])\" 1 a";
+    assertThat(client.pipeline("AUTH d", "SET a 1", "AUTH viewer v")).containsOnly("+OK");
+
+    for (String read : new String[] {"GET a", script}) {
+      server.store.watchesHold = true;
+      assertThat(client.pipeline("WATCH a", "MULTI", read, "EXEC"))
+          .containsExactly("+OK", "+OK", "+QUEUED", "[1]");
+
+      server.store.watchesHold = false;
+      assertThat(client.pipeline("WATCH a", "MULTI", read, "EXEC").getLast()).isEqualTo("[]");
+    }
+    assertThat(client.pipeline("WATCH a", "MULTI", "DEL a", "EXEC").getLast())
+        .startsWith("-EXECABORT");
+    assertThat(client.call("GET", "a")).isEqualTo("1");
+  }
+
+  @Test
   void onlyAUserMaySendLargeRequests() throws IOException {
     String large = TestServer.Client.framed("SET", "a", "v".repeat(100_000));
     client.send("AUTH d\r\n" + large);

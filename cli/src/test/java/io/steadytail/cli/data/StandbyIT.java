@@ -70,6 +70,12 @@ class StandbyIT {
     Process first = mirror(east, west);
     awaitReply(west, String.valueOf(large.length), "STRLEN", "large");
     assertThat(west.redis(1, "SET", "text", "2")).contains("read-only");
+    awaitReply(west, "1", "GET", "text");
+    String watched = "WATCH text\nMULTI\nEVAL_RO 'return 40 + 2' 1 text\nEXEC\n";
+    assertThat(
+            Shell.run("sh", "-c", "printf %s \"$0\" | redis-cli -p $1", watched, west.port)
+                .succeeded())
+        .endsWith("42");
 
     first.destroyForcibly().waitFor();
     east.redis(1, "DEL", "large");

@@ -98,7 +98,7 @@ public final class CommandTable {
     telling("echo", 2, (_, words) -> Resp.of(words.bytes(1)));
     local("select", 2, (_, words) -> ConnectionCommands.select(words));
     add(new Command("client", -2, Keys.NONE, READ, ClientCommands::plan));
-    add(new Command("watch", -2, Keys.ALL, WRITE, Session::watch));
+    add(new Command("watch", -2, Keys.ALL, READ, Session::watch));
     local("unwatch", 1, (session, _) -> session.unwatch());
     local("multi", 1, (session, _) -> session.beginTransaction());
     add(new Command("exec", 1, Keys.NONE, READ, (session, _) -> session.exec()));

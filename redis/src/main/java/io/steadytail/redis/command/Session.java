@@ -278,11 +278,11 @@ public final class Session {
   }
 
   Call exec() {
-    Call call = endTransaction("EXEC").exec(host);
-    if (call.writes()) {
+    Transaction ending = endTransaction("EXEC");
+    if (ending.writes()) {
       require(Rights.WRITE, "exec"); // The user may have lost the right since.
     }
-    return call;
+    return ending.exec(host);
   }
 
   Resp discard() {

@@ -129,6 +129,10 @@ final class Transaction {
     return atoms.size();
   }
 
+  boolean writes() {
+    return writes && abortedBy == null;
+  }
+
   int heldBytes() {
     return heldBytes;
   }
@@ -151,23 +155,24 @@ final class Transaction {
     if (watching != null && !watching.hasBegun()) {
       // A pool may have passed the connection to someone who has no watch, and looks for no nil.
       return Call.answered(Resp.error(WATCH_FAILED));
-    } else if (watching != null) {
-      return execIfUnchanged(watching.key, watching.watch());
+    }
+    Watch watch = watching == null ? null : watching.watch();
+    if (watching != null && watch == null) {
+      return Call.answered(Resp.NO_LIST);
     }
     if (key == null) {
       var nothing = new Answer(Answer.Status.SKIPPED, Content.ABSENT, Content.ABSENT, 0);
       return Call.answered(
           new Resp.Array(atoms.stream().map(atom -> atom.reply(nothing)).toList()));
     }
-    return !writes && atoms.stream().anyMatch(Atom::isScript)
-        ? ReadingScriptCall.transaction(key, atoms, host.part().whole().interpreter, host.loop())
-        : ChangeCall.of(key, atoms, Resp.Array::new);
+    if (!writes && atoms.stream().anyMatch(Atom::isScript)) {
+      return ReadingScriptCall.transaction(
+          key, atoms, watch, host.part().whole().interpreter, host.loop());
+    }
+    return watch == null ? ChangeCall.of(key, atoms, Resp.Array::new) : execIfUnchanged(key, watch);
   }
 
-  private Call execIfUnchanged(byte[] watched, @Nullable Watch watch) {
-    if (watch == null) {
-      return Call.answered(Resp.NO_LIST);
-    }
+  private Call execIfUnchanged(byte[] watched, Watch watch) {
     atoms.addFirst(new Atom(new IfUnchanged(watch, atoms.size()), _ -> Resp.OK));
     return ChangeCall.of(
         watched,

@@ -11,6 +11,7 @@ import io.steadytail.protocol.change.Command.Script;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
+import io.steadytail.protocol.change.Watch;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -29,6 +30,7 @@ public final class ReadingScriptCall extends Call {
 
   private final List<Atom> atoms;
   private final Function<List<Resp>, Resp> join;
+  private final @Nullable Watch watch;
   private final Interpreter interpreter;
   private final Loop loop;
   private boolean hasRoom;
@@ -37,26 +39,30 @@ public final class ReadingScriptCall extends Call {
 
   /** It takes one key or none. */
   public ReadingScriptCall(byte[][] keys, Atom atom, Interpreter interpreter, Loop loop) {
-    this(keys, List.of(atom), List::getFirst, interpreter, loop);
+    this(keys, List.of(atom), List::getFirst, null, interpreter, loop);
   }
 
   private ReadingScriptCall(
       byte[][] keys,
       List<Atom> atoms,
       Function<List<Resp>, Resp> join,
+      @Nullable Watch watch,
       Interpreter interpreter,
       Loop loop) {
     super(keys, false);
     this.atoms = atoms;
     this.join = join;
+    this.watch = watch;
     this.interpreter = interpreter;
     this.loop = loop;
     heldBytes += ChangeCall.bytesOf(atoms);
   }
 
   /** None of its atoms may write. */
-  public static Call transaction(byte[] key, List<Atom> atoms, Interpreter interpreter, Loop loop) {
-    return new ReadingScriptCall(new byte[][] {key}, atoms, Resp.Array::new, interpreter, loop);
+  public static Call transaction(
+      byte[] key, List<Atom> atoms, @Nullable Watch watch, Interpreter interpreter, Loop loop) {
+    return new ReadingScriptCall(
+        new byte[][] {key}, atoms, Resp.Array::new, watch, interpreter, loop);
   }
 
   @Override
@@ -110,10 +116,41 @@ public final class ReadingScriptCall extends Call {
   private void keep(Pipeline pipeline, Timed read) {
     valueBytes = read.found() == null ? 0 : read.found().valueBytes();
     if (pipeline.holdForScript(this, valueBytes)) {
-      run(pipeline, keys[0], read.found(), read.nowMillis());
+      ifUnchanged(pipeline, () -> run(pipeline, keys[0], read.found(), read.nowMillis()));
     } else {
       postpone(pipeline, 0, replyBytes);
     }
+  }
+
+  /** A watch that holds after the read held during it. */
+  private void ifUnchanged(Pipeline pipeline, Runnable next) {
+    if (watch == null) {
+      next.run();
+      return;
+    }
+    var outcome =
+        new Step<List<Answer>>() {
+          @Override
+          public void succeeded(List<Answer> answers) {
+            if (answers.getFirst().status() == Answer.Status.ABORTED) {
+              endWith(Resp.NO_LIST);
+            } else {
+              next.run();
+            }
+          }
+
+          @Override
+          public void failed(Failure failure, String reason) {
+            endWith(Failures.of(failure, reason));
+          }
+
+          private void endWith(Resp reply) {
+            pipeline.settle(ReadingScriptCall.this, -valueBytes);
+            pipeline.finish(ReadingScriptCall.this, reply);
+          }
+        };
+    List<Command> guard = List.of(new Command.IfUnchanged(watch, 0));
+    pipeline.operations().change(keys[0], guard, pipeline.deadlineNanos(), outcome);
   }
 
   private void postpone(Pipeline pipeline, int freedBytes, int bytesForReply) {
