@@ -75,6 +75,16 @@ public final class Commands {
     return commands.stream().allMatch(Command::onlyLooks);
   }
 
+  /** Whether they leave the key as it is, or delete it, so that there is no value to store. */
+  public static boolean onlyDelete(List<Command> commands) {
+    return commands.stream()
+        .allMatch(
+            each ->
+                each.onlyLooks()
+                    || each instanceof Command.Guard
+                    || each instanceof Command.Delete);
+  }
+
   /** Whether some life is given as a duration, so that they can't run without the time. */
   public static boolean countFromNow(List<Command> commands) {
     return commands.stream()

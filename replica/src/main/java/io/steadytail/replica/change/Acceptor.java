@@ -186,9 +186,12 @@ final class Acceptor {
       answer.accept(refusal);
       return;
     }
-    Ingest.Result result =
-        partition.ingest.take(
-            new KeyCopy(null, record), new ItemSource.Proposal(era), Work.FOREGROUND);
+    Supplier<Ingest.Result> take =
+        () ->
+            partition.ingest.take(
+                new KeyCopy(null, record), new ItemSource.Proposal(era), Work.FOREGROUND);
+    // A full disk takes deletes, and a conditional one begins with a record.
+    Ingest.Result result = Bounds.of(record).hasValue() ? take.get() : store.drawingOnReserve(take);
     if (result == Ingest.Result.STORED && Stage.of(record.version()) == Stage.PIN) {
       acknowledgeUnsynced(record.key(), answer);
     } else {

@@ -63,7 +63,7 @@ public final class Rounds {
   /** Takes a coordinator's request. */
   public void change(Link link, Partition partition, Request.Change request) {
     long bytes = BYTES_PER_REQUEST + Commands.bytes(request.commands());
-    Reason refusal = refusal(link, partition, request.key());
+    Reason refusal = refusal(link, partition, request);
     if (refusal == null
         && Commands.haveScript(request.commands())
         && shard.settings().interpreter().isBroken()) {
@@ -149,7 +149,7 @@ public final class Rounds {
     chamber.openAtLastLook = open;
   }
 
-  private @Nullable Reason refusal(Link link, Partition partition, byte[] key) {
+  private @Nullable Reason refusal(Link link, Partition partition, Request.Change request) {
     if (!link.rights().include(Rights.WRITE)) {
       return Reason.FORBIDDEN;
     }
@@ -164,7 +164,8 @@ public final class Rounds {
       return Reason.BUSY;
     }
     // The record takes room even if the key doesn't. The next replica may have it.
-    return switch (shard.store().room(partition.records.get(key) == null, false)) {
+    boolean isNew = partition.records.get(request.key()) == null;
+    return switch (shard.store().room(isNew, Commands.onlyDelete(request.commands()))) {
       case ACCEPTED, BUSY -> null;
       case DISK_FULL -> Reason.DISK_FULL;
       case INDEX_FULL -> Reason.INDEX_FULL;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.engine.Trouble;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.sim.cluster.SimNode;
@@ -108,6 +109,18 @@ class FullDiskScenariosTest extends RoundScene {
     finish(client.put(KEY, 200_000, Expiry.NEVER, Duration.ofMillis(300), NOTHING));
     lost.lift();
     assertThat(entryOn(a, KEY).valueBytes()).isGreaterThanOrEqualTo(200_000);
+  }
+
+  @Scenario
+  void fullDisksTakeAConditionalDelete() {
+    saved(client.put(KEY, 20, new Expiry.After(600_000), PATIENT, NOTHING));
+    put("endless");
+    fillEveryDisk();
+
+    for (String key : List.of(KEY, "endless")) {
+      saved(client.change(key, List.of(new Command.Delete(null, true)), PATIENT, NOTHING));
+      assertThat(saved(client.get(key, true, PATIENT, NOTHING)).value()).isNull();
+    }
   }
 
   private void fillEveryDisk() {
