@@ -185,7 +185,7 @@ final class Aftermath {
         if (excuses == null) {
           excuses = new Excuses(cluster);
         }
-        stopAKeeper(lost);
+        stopAKeeper(lost, excuses);
       }
       cluster
           .coverage()
@@ -198,7 +198,7 @@ final class Aftermath {
   }
 
   /** Half of the time, a node that keeps a copy of a lost partition misses the command. */
-  private void stopAKeeper(List<SimNode> lost) {
+  private void stopAKeeper(List<SimNode> lost, Excuses granting) {
     for (SimNode node : cluster.members()) {
       boolean keeps =
           node.behind().stream()
@@ -209,6 +209,7 @@ final class Aftermath {
       if (keeps && !lost.contains(node) && world.random().nextBoolean()) {
         cluster.coverage().count("accept-loss: a keeper is down");
         node.crash();
+        remains.keySet().forEach(partition -> granting.doWithoutCopyOf(node, partition));
         world.newLoop().schedule(KEEPER_DOWN.toNanos(), node::start);
         return;
       }
@@ -223,7 +224,7 @@ final class Aftermath {
           Optional.ofNullable(remains.get(copy.partition()))
               .ifPresent(left -> left.discardCopyOf(node));
           if (excuses != null) {
-            excuses.discardCopyOf(node, copy.partition());
+            excuses.doWithoutCopyOf(node, copy.partition());
           }
           node.tellReplicas(ShardReplicas::discardSetAside);
         }

@@ -51,8 +51,8 @@ final class Excuses {
     }
   }
 
-  /** The operator gives up what this node has kept until now. */
-  void discardCopyOf(SimNode node, int partition) {
+  /** The node misses the command, or the operator gives up what it has kept until now. */
+  void doWithoutCopyOf(SimNode node, int partition) {
     if (optional.add(new Place(node, partition))) {
       judged.removeIf(key -> partitionOf(key) == partition);
     }

@@ -2,10 +2,12 @@ package io.steadytail.sim.run;
 
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
+import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.replica.partition.HeldRecords;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
@@ -132,6 +134,12 @@ final class SiftFaults {
         && shown.eras().clean() >= member.eras().purged();
   }
 
+  /** A round that is still open there may have committed an old proposal elsewhere. */
+  private static boolean lacks(Store store, int partition, byte[] key) {
+    return store.get(partition, key) == null
+        && !HeldRecords.isOpen(store.get(Records.of(partition), key));
+  }
+
   private void check(int partition, SimNode newcomer, SimNode member, long forgotten) {
     chaos.cluster.coverage().count("purge: a clean newcomer checked");
     for (long place = 0; place != KeyOrder.END; ) {
@@ -139,7 +147,7 @@ final class SiftFaults {
       for (Entry entry : page.entries()) {
         if (!entry.isTombstone()
             && entry.version().counter() <= forgotten
-            && member.storeOf(partition).get(partition, entry.key()) == null) {
+            && lacks(member.storeOf(partition), partition, entry.key())) {
           String key = new String(entry.key(), StandardCharsets.ISO_8859_1);
           throw new Violation(newcomer + " is clean, but keeps " + key + ", gone from " + member);
         }
