@@ -12,11 +12,24 @@
 
 **Cost.** A watch also ends after 512 ordinary eras, which usually take over eight hours, and at a loss that spared its key.
 
-**Still open.** A forced adoption in a partition that has had a loss before leaps from the era of the copies. That may land near the watch's era: if the same copies are adopted twice (`orIfTheSameCopiesAreAdoptedTwice`, expected to fail), or if they were 513 to 1,025 eras behind the watch.
+## Eras can recur
 
-| Option | Verdict |
+**Found by** that fix's author. A forced adoption leaps from the era of the copies. That may land near the watch's era: if the same copies are adopted twice, or if they were 513 to 1,025 eras behind the watch.
+
+**Fix.** A replica's record of a loss names the positions of the copies that it took in. Those never recur, since each opening of a store is random. Votes and promises carry a digest of that record (`Stamp.loss`), and a watch keeps those of two replies.
+It ends unless the two replicas that judge it show one of them. Each replica may make its own record of one loss, but any two pairs share a replica.
+
+The digests travel only on links of version 4. The rule of eras stays, since it is all that guards a client or a node of 0.4.0.
+
+| Option | Why not |
 |---|---|
-| Steps leap at a loss, or a watch names the last loss | The same copies can get the same era and mark twice, so the gap stays. Not built |
-| A watch also carries a digest of what it found | It would keep a watch from passing on another value, whatever the eras. It changes the clients' protocol, and both the watch and its write must read the value. Left to try |
+| Steps leap at a loss, or a watch names the last loss's mark | The same copies can get the same era and mark twice |
+| A watch carries a digest of the value | A counter gets its lost value again, and a read in between has seen the older one. Each watch would also have to read the value |
+| Only the coordinator compares | A transaction with a long timeout can be on its way during the adoption |
+| Replicas agree on one record | That would change which copies count as left out of the loss |
+
+**Tests.** Four more scenarios of that class, and three breaks.
+
+**Cost.** 20 bytes for each watch, and 8 for each vote of a partition that has had a loss. There a watch may also end once for no write, if a replica moves or is rebuilt meanwhile.
 
 **What else compares versions,** by reading alone. Feed cursors name the last loss, and list again after another; backups and the mirror go by them. Stores and repeats carry their era, and are refused after a leap. `standby verify` could count a changing key as different.

@@ -71,6 +71,7 @@ public final class Change {
   private @Nullable Held read;
   private Time time = Time.UNKNOWN;
   private int era;
+  private List<Long> losses = List.of();
   private long beganNanos;
 
   /** The earliest settled time in the read's replies. If two gave one, it has surely come. */
@@ -169,7 +170,7 @@ public final class Change {
     List<Command> commands = commandsAsOfTheRead();
     var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis(), mark.type());
     Predicate<Watch> unchanged =
-        watch -> watch.isStill(mark.version(), content.exists(), mark.stamp().era());
+        watch -> watch.isStill(mark.version(), content.exists(), mark.stamp().era(), losses);
     if (Commands.haveScript(commands)) {
       var job = Interpreter.Job.of(key, commands, content, time.knownMillis(), unchanged);
       Interpreter interpreter = context.settings.interpreter();
@@ -241,6 +242,7 @@ public final class Change {
         read = tally.answer();
         time = soFar;
         era = tally.votes().lowestEra();
+        losses = tally.votes().losses();
       }
     }
 

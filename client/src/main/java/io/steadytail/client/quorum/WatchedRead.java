@@ -40,7 +40,12 @@ public final class WatchedRead implements Read.Listener, Outcome<@Nullable Found
   public void hear(Held reply, ReadTally tally, Time time) {
     if (tally.need() == ReadTally.Need.NOTHING) {
       Held answer = tally.answer();
-      watch = new Watch(answer.version(), answer.valueBytes() >= 0, tally.votes().lowestEra());
+      watch =
+          new Watch(
+              answer.version(),
+              answer.valueBytes() >= 0,
+              tally.votes().lowestEra(),
+              tally.votes().losses());
       nowMillis = time.knownMillis();
     }
   }

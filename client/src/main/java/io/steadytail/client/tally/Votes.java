@@ -2,6 +2,7 @@ package io.steadytail.client.tally;
 
 import io.steadytail.core.Invariant;
 import io.steadytail.protocol.quorum.Stamped;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,11 @@ public final class Votes<V extends Stamped> {
   public int lowestEra() {
     int era = Math.min(one().stamp().era(), other().stamp().era());
     return quorum == ALL_THREE ? Math.min(era, firstOf(0b010).stamp().era()) : era;
+  }
+
+  /** What two of the quorum's votes show of the last loss (R11). */
+  public List<Long> losses() {
+    return List.of(one().stamp().loss(), other().stamp().loss());
   }
 
   private V firstOf(int set) {

@@ -31,6 +31,7 @@ public final class ChangeWire {
   private static final int TYPED = 8;
   private static final int RESTORE = 9;
   private static final int SCRIPT = 10;
+  private static final int IF_UNCHANGED_WITH_LOSSES = 11;
 
   private static final Verb[] VERBS = Verb.values();
   private static final ValueType[] TYPES = ValueType.values();
@@ -41,6 +42,17 @@ public final class ChangeWire {
 
   public static void writeCommands(ByteBuf out, List<Command> commands) {
     Wire.writeList(out, commands, ChangeWire::write);
+  }
+
+  /** For release 0.4.0, which would drop the link for a watch that names losses. */
+  public static void writeWithoutLosses(ByteBuf out, List<Command> commands) {
+    Wire.writeList(out, commands, (to, command) -> write(to, withoutLosses(command)));
+  }
+
+  private static Command withoutLosses(Command command) {
+    return command instanceof Command.IfUnchanged(Watch watch, int commands)
+        ? new Command.IfUnchanged(new Watch(watch.version(), watch.exists(), watch.era()), commands)
+        : command;
   }
 
   public static List<Command> readCommands(ByteBuf in) {
@@ -87,7 +99,13 @@ public final class ChangeWire {
       }
       case Command.AllOrNothing(int commands) -> write(out, idleWatch(commands));
       case Command.IfUnchanged(Watch watch, int commands) -> {
-        Wire.writeVersion(out.writeByte(IF_UNCHANGED), watch.version());
+        if (watch.losses().isEmpty()) {
+          out.writeByte(IF_UNCHANGED);
+        } else {
+          Wire.writeList(
+              out.writeByte(IF_UNCHANGED_WITH_LOSSES), watch.losses(), ByteBuf::writeLong);
+        }
+        Wire.writeVersion(out, watch.version());
         out.writeBoolean(watch.exists()).writeInt(watch.era()).writeInt(commands);
       }
     }
@@ -122,7 +140,8 @@ public final class ChangeWire {
         long passedMillis = in.readLong();
         yield new Command.Script(readOperand(in), replyBytes, inTransaction, passedMillis);
       }
-      case IF_UNCHANGED -> readGuard(in);
+      case IF_UNCHANGED -> readGuard(in, List.of());
+      case IF_UNCHANGED_WITH_LOSSES -> readGuard(in, Wire.readList(in, ByteBuf::readLong));
       default -> throw new IllegalArgumentException("unknown command " + type);
     };
   }
@@ -135,8 +154,8 @@ public final class ChangeWire {
     return new Command.IfUnchanged(new Watch(Version.ABSENT, true, count), 0);
   }
 
-  private static Command readGuard(ByteBuf in) {
-    var watch = new Watch(Wire.readVersion(in), in.readBoolean(), in.readInt());
+  private static Command readGuard(ByteBuf in, List<Long> losses) {
+    var watch = new Watch(Wire.readVersion(in), in.readBoolean(), in.readInt(), losses);
     Command guard = new Command.IfUnchanged(watch, in.readInt());
     return watch.era() > 0 && guard.equals(idleWatch(watch.era()))
         ? new Command.AllOrNothing(watch.era())

@@ -1,6 +1,7 @@
 package io.steadytail.protocol.quorum;
 
 import io.netty.buffer.ByteBuf;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.ChangeWire;
@@ -33,9 +34,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes of {@link Request} and {@link Reply}: big-endian fields, with flags in one byte.
  *
- * <p>Every cluster version so far has this one layout, and what an older link can't carry is
- * declined as {@link Reason#TOO_OLD}. A constant travels as its place in its enum, so new ones go
- * last. Whatever is unknown is refused.
+ * <p>A link below {@link ClusterVersion#REVISED_RULES} carries no {@link Stamp#loss}. Whatever else
+ * an older link can't carry is declined as {@link Reason#TOO_OLD}. A constant travels as its place
+ * in its enum, so new ones go last. Whatever is unknown is refused.
  */
 public final class QuorumCodec implements Codec {
   private static final int READ = 1;
@@ -69,9 +70,8 @@ public final class QuorumCodec implements Codec {
   private static final int KEEPS_UP = 16;
   private static final int PROXY = 32;
   private static final int SECONDER = 64;
+  private static final int HAS_LOSS = 128;
   private static final int ROLES = SEALED | PROXY | SECONDER;
-  private static final int KNOWN_FLAGS =
-      ROLES | DROPS_HEDGES | SHORT_OF_DISK | HAS_RESERVED | KEEPS_UP;
 
   // And a listed key's state and type.
   private static final int STATE_BITS = 4;
@@ -81,6 +81,22 @@ public final class QuorumCodec implements Codec {
   private static final Pending.Stage[] STAGES = Pending.Stage.values();
   private static final Listed.State[] STATES = Listed.State.values();
   private static final Reason[] REASONS = Reason.values();
+
+  private final boolean carriesLosses;
+
+  /** With the layout that every release reads. */
+  public QuorumCodec() {
+    this(ClusterVersion.OLDEST);
+  }
+
+  private QuorumCodec(int linkVersion) {
+    carriesLosses = linkVersion >= ClusterVersion.REVISED_RULES;
+  }
+
+  @Override
+  public QuorumCodec forLinkVersion(int version) {
+    return new QuorumCodec(version);
+  }
 
   @Override
   public boolean encodes(Message message) {
@@ -211,11 +227,16 @@ public final class QuorumCodec implements Codec {
         (flags & HAS_WRITER) != 0 ? in.readLong() : Read.NO_WRITER);
   }
 
-  private static void writeChange(ByteBuf out, Change change) {
+  private void writeChange(ByteBuf out, Change change) {
     Wire.writeKey(out.writeLong(change.id()), change.key());
     out.writeLong(change.coordinator()).writeLong(change.number());
     Wire.writeVersion(out, change.mark());
-    ChangeWire.writeCommands(out.writeInt(change.era()), change.commands());
+    out.writeInt(change.era());
+    if (carriesLosses) {
+      ChangeWire.writeCommands(out, change.commands());
+    } else {
+      ChangeWire.writeWithoutLosses(out, change.commands());
+    }
     out.writeInt(change.budgetMicros());
   }
 
@@ -257,17 +278,22 @@ public final class QuorumCodec implements Codec {
         in.readBoolean());
   }
 
-  private static void writeHeld(ByteBuf out, Held held, @Nullable ByteBuffer lent) {
+  private void writeHeld(ByteBuf out, Held held, @Nullable ByteBuffer lent) {
     Load load = held.load();
     boolean hasReserved = !held.reserved().equals(Version.ABSENT);
+    boolean hasLoss = carriesLosses && held.stamp().loss() != Stamp.NO_LOSS;
     out.writeLong(held.id())
         .writeByte(
             flagOf(held.role())
                 | (hasReserved ? HAS_RESERVED : 0)
+                | (hasLoss ? HAS_LOSS : 0)
                 | (load.dropsHedges() ? DROPS_HEDGES : 0)
                 | (load.shortOfDisk() ? SHORT_OF_DISK : 0)
                 | (load.keepsUp() ? KEEPS_UP : 0));
     writeStamp(out, held.stamp());
+    if (hasLoss) {
+      out.writeLong(held.stamp().loss());
+    }
     Wire.writeVersion(out, held.version());
     out.writeLong(held.expiresAtMillis()).writeInt(held.type().pack(held.valueBytes()));
     if (lent == null) {
@@ -286,10 +312,10 @@ public final class QuorumCodec implements Codec {
   private static Held readHeld(ByteBuf in) {
     long id = in.readLong();
     int flags = in.readUnsignedByte();
-    if ((flags & ~KNOWN_FLAGS) != 0) {
-      throw new IllegalArgumentException("unknown flags " + flags);
-    }
     Stamp stamp = readStamp(in);
+    if ((flags & HAS_LOSS) != 0) {
+      stamp = stamp.withLoss(in.readLong());
+    }
     Version version = Wire.readVersion(in);
     long expiresAtMillis = in.readLong();
     int packed = in.readInt();

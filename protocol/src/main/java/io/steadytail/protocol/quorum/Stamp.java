@@ -5,13 +5,32 @@ package io.steadytail.protocol.quorum;
  *
  * <p>A replica votes only if its own placement makes it a voter. So any two nodes whose stamps
  * combine are a quorum, however old the coordinator's map is.
+ *
+ * @param loss a digest of the replica's record of the partition's last loss (R11), or {@link
+ *     #NO_LOSS}. Only a read's vote and a promise carry it. Replicas may record one loss
+ *     differently
  */
-public record Stamp(int epoch, long fence, int era) {
+public record Stamp(int epoch, long fence, int era, long loss) {
+  /** Also what a release without such digests shows. */
+  public static final long NO_LOSS = 0;
+
   /**
    * Every loss moves a partition at least so many eras past those of the copies that are left. That
    * is far more than a request outlasts, and than one holder's era lags behind another's.
    */
   public static final int LEAST_LEAP = 1 << 10;
+
+  public Stamp(int epoch, long fence, int era) {
+    this(epoch, fence, era, NO_LOSS);
+  }
+
+  public Stamp withFence(long other) {
+    return new Stamp(epoch, other, era, loss);
+  }
+
+  public Stamp withLoss(long other) {
+    return new Stamp(epoch, fence, era, other);
+  }
 
   /** Whether two replies may count together (R5, R6 and R7). */
   public boolean combinesWith(Stamp other) {

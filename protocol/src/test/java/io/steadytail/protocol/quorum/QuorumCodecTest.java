@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
@@ -13,6 +14,7 @@ import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.net.Message;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -38,7 +40,7 @@ class QuorumCodecTest {
           new Command.Append(KEY),
           new Command.Put(KEY, Life.after(7), Command.When.PRESENT, new byte[0], true));
 
-  private final QuorumCodec codec = new QuorumCodec();
+  private final QuorumCodec codec = new QuorumCodec().forLinkVersion(ClusterVersion.NEWEST);
 
   static List<Message> messages() {
     var load = new Load(16, 17, 200, true, true, true);
@@ -121,7 +123,31 @@ class QuorumCodecTest {
     for (Reply.Reason reason : Reply.Reason.values()) {
       messages.add(new Reply.Declined(12, reason));
     }
+    messages.add(heldUnder(STAMP.withLoss(-9)));
+    messages.add(changeUnder(new Watch(VERSION, true, 3, List.of(-9L, 0L))));
     return messages;
+  }
+
+  private static Message heldUnder(Stamp stamp) {
+    return new Reply.Held(
+        1, stamp, VERSION, 0, -1, null, false, 0, VERSION, Time.UNKNOWN, Load.NONE);
+  }
+
+  private static Message changeUnder(Watch watch) {
+    List<Command> commands = List.of(new Command.IfUnchanged(watch, 1), new Command.Add(1));
+    return new Request.Change(1, KEY, -2, 3, VERSION, 4, commands, 5);
+  }
+
+  @Test
+  void anOlderLinkCarriesNoLosses() {
+    ByteBuf out = Unpooled.buffer();
+    QuorumCodec older = codec.forLinkVersion(ClusterVersion.FEED);
+    older.encode(heldUnder(STAMP.withLoss(-9)), out);
+    older.encode(changeUnder(new Watch(VERSION, true, 3, List.of(-9L, 0L))), out);
+    assertThat(out)
+        .isEqualTo(
+            Unpooled.wrappedBuffer(
+                encode(heldUnder(STAMP)), encode(changeUnder(new Watch(VERSION, true, 3)))));
   }
 
   @ParameterizedTest

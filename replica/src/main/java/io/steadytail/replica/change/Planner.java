@@ -43,6 +43,7 @@ final class Planner {
   private final Eras eras;
   private final int era;
   private final long fence;
+  private final List<Long> losses;
   private final Time time;
   private final @Nullable KeyRecord record;
   private final Item item;
@@ -64,6 +65,7 @@ final class Planner {
     this.eras = one.eras().inheriting(other.eras());
     this.era = Math.min(one.stamp().era(), other.stamp().era());
     this.fence = one.stamp().fence();
+    this.losses = List.of(one.stamp().loss(), other.stamp().loss());
     this.time = time;
     // Of two that are equal, the first is used.
     KeyCopy a = (one.bare() ? other : one).copy();
@@ -403,7 +405,7 @@ final class Planner {
     }
 
     private boolean isUnchanged(Watch watch) {
-      return !changed && watch.isStill(base, content.exists(), eras.admission());
+      return !changed && watch.isStill(base, content.exists(), eras.admission(), losses);
     }
   }
 }

@@ -504,6 +504,11 @@ public final class Partition {
     }
     floor = state.eras().floor();
     gate = state.watermarks().gate();
-    stamp = new Stamp(placement.epoch(), state.stampOf(state.fence()), state.eras().admission());
+    stamp =
+        new Stamp(
+            placement.epoch(),
+            state.stampOf(state.fence()),
+            state.eras().admission(),
+            state.watermarks().loss().digest());
   }
 }

@@ -44,7 +44,7 @@ final class ReadStamp {
     if (stamp != null
         && stamp.fence() != partition.stamp().fence()
         && partition.state.placement().equals(placement)) {
-      stamp = new Stamp(stamp.epoch(), partition.stamp().fence(), stamp.era());
+      stamp = stamp.withFence(partition.stamp().fence());
       sealed = false;
     }
   }

@@ -91,6 +91,18 @@ public record AcceptedLoss(long mark, List<Position> used) {
     return Math.clamp((mark - ABOVE_TIMED_MARKS) / MARKS_PER_LOSS, 0, MOST_LEAPS);
   }
 
+  /**
+   * See {@link Stamp#loss}. Marks and eras recur if the same copies are adopted twice, but the
+   * positions don't, since each opening of a store is random.
+   */
+  public long digest() {
+    long digest = mark;
+    for (Position each : used) {
+      digest = 31 * digest + each.opening();
+    }
+    return digest;
+  }
+
   /** Whether this loss went on without a store's copy, which last knew of {@code known}. */
   public boolean leftOut(Replication store, int partition, AcceptedLoss known) {
     return mark > known.mark

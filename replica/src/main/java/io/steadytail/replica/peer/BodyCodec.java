@@ -280,11 +280,12 @@ final class BodyCodec {
         .setEpoch(stamp.epoch())
         .setFence(stamp.fence())
         .setEra(stamp.era())
+        .setLoss(stamp.loss())
         .build();
   }
 
   private static Stamp read(PeerProto.Stamp stamp) {
-    return new Stamp(stamp.getEpoch(), stamp.getFence(), stamp.getEra());
+    return new Stamp(stamp.getEpoch(), stamp.getFence(), stamp.getEra(), stamp.getLoss());
   }
 
   private static void writeEntry(ByteBuf out, Entry entry) {

@@ -3,16 +3,22 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.change.Command;
-import io.steadytail.protocol.change.Watch;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimClient.Watching;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
+import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A loss takes the append that a client watches, and the next append gets the same version. */
 class WatchAcrossLossScenariosTest extends RoundScene {
+  private static final String NOTHING_RAN = "nothing ran under the watch";
+
+  /** Not every two of them end in the same era. */
+  private static final int ADOPTIONS = 4;
+
   @Scenario
   void anAcceptedLossEndsTheWatch() {
     put(KEY);
@@ -48,26 +54,64 @@ class WatchAcrossLossScenariosTest extends RoundScene {
     soDoOldCopiesThatAreAdoptedByForce();
   }
 
-  /** An open bug: see journal/bugs/watch-passes-across-a-loss.md. */
   @Scenario
-  void orIfTheSameCopiesAreAdoptedTwice() throws Exception {
+  void orIfTheSameCopiesAreAdoptedTwice() {
     List<Snapshot> copies = putAndCopy();
-    List<Watch> earlier = new ArrayList<>();
-    List<Watch> holding = new ArrayList<>();
-
-    // Not every two adoptions end in the same era.
-    for (int i = 0; i < 4; i++) {
+    List<Watching> earlier = new ArrayList<>();
+    for (int i = 0; i < ADOPTIONS; i++) {
       adopt(copies);
-      // No transaction is sent, since the history's own check would then fail the scenario.
-      Watch now = appendAndWatch().watch();
-      earlier.stream()
-          .filter(watch -> watch.isStill(now.version(), now.exists(), now.era()))
-          .forEach(holding::add);
+      Watching now = appendAndWatch();
+      earlier.forEach(this::assertEnded);
       earlier.add(now);
     }
-
     startTheHistoryAnew();
-    KnownBug.expectFailure("still hold", () -> assertThat(holding).as("still hold").isEmpty());
+  }
+
+  /** The adoptions then have the same mark too. */
+  @Scenario
+  void evenAfterALossThatTheMapCounted() {
+    anAcceptedLossEndsTheWatch();
+    orIfTheSameCopiesAreAdoptedTwice();
+  }
+
+  /** Only the proposer can then tell. */
+  @Scenario
+  void orWhileTheTransactionIsOnItsWay() {
+    List<Snapshot> copies = putAndCopy();
+    for (int i = 0; i < ADOPTIONS / 2; i++) {
+      adopt(copies);
+      Watching watching = appendAndWatch();
+      SimClient watcher = newClient();
+      Gate held = stop(Request.Change.class).from(watcher);
+      Operation transaction = watcher.change(KEY, watching, anAppend(), PATIENT, NOTHING);
+      held.awaitCatch();
+      adopt(copies);
+      assertThat(appendAndWatch().watch().version()).isEqualTo(watching.watch().version());
+      int bytes = lengthRead(a, b);
+      held.deliver();
+      finish(transaction);
+      assertThat(lengthRead(a, b)).as(NOTHING_RAN).isEqualTo(bytes);
+    }
+    startTheHistoryAnew();
+  }
+
+  /** Each replica may have made its own record of the loss. */
+  @Scenario
+  void aWatchThatBeginsAfterALossHoldsWhicheverReplicasAreAsked() {
+    adopt(putAndCopy());
+    for (SimNode unseenByTheRead : List.of(a, b, c)) {
+      for (SimNode unseenByTheWrite : List.of(a, b, c)) {
+        Gate gate = stop(Request.class).from(client).to(unseenByTheRead);
+        Watching watching = appendAndWatch();
+        gate.lift();
+        int bytes = lengthRead(a, b);
+        gate = stop(Request.class).from(client).to(unseenByTheWrite);
+        saved(client.change(KEY, watching, anAppend(), PATIENT, NOTHING));
+        gate.lift();
+        assertThat(lengthRead(a, b)).isGreaterThan(bytes);
+      }
+    }
+    startTheHistoryAnew();
   }
 
   private List<Snapshot> putAndCopy() {
@@ -99,12 +143,16 @@ class WatchAcrossLossScenariosTest extends RoundScene {
 
   private void assertNoticesTheNextAppend(Watching watching) {
     assertThat(appendAndWatch().watch().version()).isEqualTo(watching.watch().version());
+    assertEnded(watching);
+    startTheHistoryAnew();
+  }
+
+  private void assertEnded(Watching watching) {
     int bytes = lengthRead(a, b);
 
     saved(client.change(KEY, watching, anAppend(), PATIENT, NOTHING));
 
-    assertThat(lengthRead(a, b)).as("nothing ran under the watch").isEqualTo(bytes);
-    startTheHistoryAnew();
+    assertThat(lengthRead(a, b)).as(NOTHING_RAN).isEqualTo(bytes);
   }
 
   /** No order explains a history from which a write was taken on purpose. */
