@@ -28,7 +28,7 @@ The digests travel only on links of version 4. The rule of eras stays, since it 
 | Only the coordinator compares | A transaction with a long timeout can be on its way during the adoption |
 | Replicas agree on one record | That would change which copies count as left out of the loss |
 
-**Tests.** Four more scenarios of that class, and three breaks.
+**Tests.** Five more scenarios of that class, and three breaks.
 
 **Cost.** 20 bytes for each watch, and 8 for each vote of a partition that has had a loss. There a watch may also end once for no write, if a replica moves or is rebuilt meanwhile.
 

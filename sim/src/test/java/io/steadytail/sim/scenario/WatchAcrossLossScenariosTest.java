@@ -2,6 +2,8 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.core.ClusterVersion;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.sim.cluster.SimClient;
@@ -44,6 +46,17 @@ class WatchAcrossLossScenariosTest extends RoundScene {
     adopt(copies);
 
     assertNoticesTheNextAppend(watching);
+  }
+
+  /** Its links carry no digests of losses, so only the eras tell. */
+  @Scenario
+  void alsoForAClientOfThePreviousRelease() {
+    cluster
+        .network()
+        .setVersions("client2", new VersionRange(ClusterVersion.OLDEST, ClusterVersion.FEED));
+    client = newClient();
+    assertThat(client.name()).isEqualTo("client2");
+    alsoAfterAnEarlierAdoption();
   }
 
   /** This loss brings the shortest leap. */
