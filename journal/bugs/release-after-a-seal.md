@@ -33,4 +33,14 @@ The case of a lost release used to keep the coordinator from every node for ever
 **Cost.** Up to two more small messages for a refused write, and three for a hedged one that a replica misses. Up to 1.5 MB a shard.
 A saved state falls back on [its filter](stranded-writes-hold-every-key.md) at about 40 stranded writes, where it took 40 keys.
 
-**What remains.** A coordinator that dies takes its word with it. Over 16 writes of one key at once are still merged.
+## An orderly stop
+
+**Found by** a fixer (a model) of planned changes, in the simulator.
+
+**Cause.** The release of a saved write waits up to 2 s for the third replica's answer. A coordinator that was closed meanwhile dropped it. A gateway, and a node that had handed over its data, never closed theirs at all.
+
+**Fix.** Closing sends those releases before it closes any link, and both now close their coordinators as they end. That costs three small messages for each such write.
+
+**Tests.** `LaterWriteScenariosTest.norOneWhoseCoordinatorIsClosedJustAfterItsPutIsSaved`, with a break. `ShardLinkTest` checks that a link's last message arrives.
+
+**What remains.** A coordinator that dies takes its word with it, and so does one that is closed while a link is down. Over 16 writes of one key at once are still merged.

@@ -121,6 +121,23 @@ class ShardLinkTest {
     assertThat(shardsReached(note, 1)).containsExactly(2);
   }
 
+  /** A coordinator that is closed sends its last releases so. */
+  @Test
+  void aMessageThatIsSentJustBeforeTheLinkIsClosedArrives() throws Exception {
+    Caller caller = node.call(2).await("up");
+    var note = new Note(Note.UNANSWERED, SMALL);
+
+    Rig.on(
+        node.client.loop(),
+        () -> {
+          boolean sent = caller.link.send(note);
+          caller.link.close();
+          return sent;
+        });
+
+    assertThat(shardsReached(note, 1)).containsExactly(2);
+  }
+
   @Test
   void denseTrafficGetsAStreamAndLeavesItAgain() throws Exception {
     Caller caller = node.call(0).await("up");

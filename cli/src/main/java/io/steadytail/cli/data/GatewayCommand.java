@@ -7,6 +7,7 @@ import io.steadytail.cli.Steadytail;
 import io.steadytail.cli.Subcommand;
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.Lane;
+import io.steadytail.client.SteadytailClient;
 import io.steadytail.core.Preload;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.redis.RedisFront;
@@ -87,7 +88,7 @@ public final class GatewayCommand implements Subcommand {
         doors.add(new Listener.Front(lane.loop(), front::install));
       }
       Listener listener = listen.open(security, port, doors, Steadytail::halt);
-      Daemon.onExit(() -> stop(listener, fronts));
+      Daemon.onExit(() -> stop(listener, fronts, client));
       if (httpAddress.isPresent()) {
         var observer =
             new GatewayObserver(httpAddress.get(), client, listener, redis, security, access.tls());
@@ -106,10 +107,11 @@ public final class GatewayCommand implements Subcommand {
     }
   }
 
-  private static void stop(Listener listener, List<RedisFront> fronts) {
+  private static void stop(Listener listener, List<RedisFront> fronts, SteadytailClient client) {
     listener.close();
     CompletableFuture.allOf(
             fronts.stream().map(RedisFront::drain).toArray(CompletableFuture[]::new))
         .join();
+    client.close(); // It may have releases to send.
   }
 }

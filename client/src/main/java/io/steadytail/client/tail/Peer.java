@@ -177,6 +177,14 @@ public final class Peer {
     return link.isUp() ? condition.isDead(now) : down;
   }
 
+  /** Sends the releases that wait for its replies. Those go to other peers too. */
+  void giveUpOnStores() {
+    releases.giveUpOnStores();
+    if (bulk != null) {
+      bulk.giveUpOnStores();
+    }
+  }
+
   void close() {
     link.close();
     dropCalls();

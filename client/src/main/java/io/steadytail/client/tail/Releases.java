@@ -78,6 +78,11 @@ final class Releases {
   void onLinkLost() {
     unconfirmed.forEach(sent -> add(sent.release()));
     unconfirmed.clear();
+    giveUpOnStores();
+  }
+
+  /** Releases the writes whose stores are still unanswered. */
+  void giveUpOnStores() {
     List.copyOf(stores.keySet()).forEach(call -> end(call, false));
   }
 

@@ -55,6 +55,7 @@ public final class NodeProcess {
   private final Consumer<Throwable> onFatal;
   private final ClusterId clusterId = ClusterId.unknown();
   private final Map<Integer, NettyNetwork> networks = new HashMap<>();
+  private final List<KeyRouter.Lane> coordinators;
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<RedisFront> fronts = new ArrayList<>();
   private final CompletableFuture<Failure> failure = new CompletableFuture<>();
@@ -101,7 +102,7 @@ public final class NodeProcess {
     cores = Cores.deal(lanes.stream().map(Lane::loop).toList());
     node = new Node(settings(shards, memory, found), control, lanes, new Progress(shards, memory));
     node.noteIndexLimit(memory.indexLimit(MemoryPlan.askedBy(config), shards));
-    List<KeyRouter.Lane> coordinators =
+    coordinators =
         IntStream.range(0, shards)
             .mapToObj(i -> new KeyRouter.Lane(lanes.get(i).loop(), node.operations(i)))
             .toList();
@@ -155,6 +156,7 @@ public final class NodeProcess {
     if (failure.isDone()) {
       if (failure.join().dismissed() && hasHandedOver()) {
         finishRedisCommands();
+        closeCoordinators();
       }
       return;
     }
@@ -198,6 +200,23 @@ public final class NodeProcess {
 
   private void finishRedisCommands() {
     fronts.stream().map(RedisFront::drain).toList().forEach(CompletableFuture::join);
+  }
+
+  /** They may have releases to send. */
+  private void closeCoordinators() throws InterruptedException {
+    var closed = new CountDownLatch(coordinators.size());
+    for (int shard = 0; shard < coordinators.size(); shard++) {
+      var coordinator = node.operations(shard);
+      coordinators
+          .get(shard)
+          .loop()
+          .execute(
+              () -> {
+                coordinator.close();
+                closed.countDown();
+              });
+    }
+    var _ = closed.await(1, TimeUnit.SECONDS);
   }
 
   /** Whether it was removed and is empty. Any other must end at once, since it may still vote. */

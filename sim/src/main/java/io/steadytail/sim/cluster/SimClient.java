@@ -83,6 +83,15 @@ public final class SimClient {
     awaitedWrites.clear();
   }
 
+  /** Ends in order, as a gateway or a node's Redis port does at SIGTERM. */
+  public void close() {
+    loop.execute(
+        () -> {
+          coordinator.close();
+          crash();
+        });
+  }
+
   public void crash() {
     walkAway();
     loop.kill();

@@ -260,7 +260,18 @@ class LaterWriteScenariosTest extends Scene {
     assertTakeIsSaved();
   }
 
-  /** An open bug: a coordinator that ends takes with it the releases that it had yet to send. */
+  @Scenario
+  void norOneWhoseCoordinatorIsClosedJustAfterItsPutIsSaved() {
+    Gate stores = raiseCAndKeepValuesFromIt();
+    putBelowTheProposalOfC().close();
+    saved(startPut(blindTo(c, Duration.ZERO)));
+    sealOutA();
+    stores.lift();
+
+    assertTakeIsSaved();
+  }
+
+  /** An open bug: a coordinator that dies takes with it the releases that it had yet to send. */
   @Scenario
   void norOneWhoseCoordinatorEndsJustAfterItsPutIsSaved() throws Exception {
     Gate stores = raiseCAndKeepValuesFromIt();
