@@ -29,6 +29,7 @@ The digests travel only on links of version 4. The rule of eras stays, since it 
 | Replicas agree on one record | That would change which copies count as left out of the loss |
 
 **Tests.** Five more scenarios of that class, and three breaks.
+On real processes, with the same copies adopted twice, none of 40 watches passed. Through a gateway of 0.4.0, which has only the eras, 19 of 40 did. So the gap stays until clients and gateways are upgraded.
 
 **Cost.** 20 bytes for each watch, and 8 for each vote of a partition that has had a loss. There a watch may also end once for no write, if a replica moves or is rebuilt meanwhile.
 
