@@ -64,7 +64,7 @@ Three real nodes stayed healthy through `tar --atime-preserve` before and after 
 
 **Cost.** Each shard makes a small file and reads up to 500 files' times each second. Two more syncs a shard at a start.
 
-**What is left.**
+**What it left.**
 
 - A backup from the last second before a crash passes if it is written in place and the link is left alone (`andSoShouldOneThatLeavesTheLinkAlone`, expected to fail). The first fix noticed some of these, by the touch that also made its false copies.
 - So does a restore in place that skips `beat` and `origin`, if its files get new times, the ledger is put back with them, or `chown -R` runs too.
@@ -72,3 +72,30 @@ Three real nodes stayed healthy through `tar --atime-preserve` before and after 
 
 **Checked** by a checker (a model) who did not write it. These are costs, and no proof that nothing can be done. A new file in every commit cures the last second, and the first fix caught some of it at the price of false copies, which lose no data.
 A restore that skips `beat` has a cheap cure that is left to try. That file is then current, so it could hold the store's last durable position, and a store that opens behind it is a copy, whatever its times.
+
+## The third fix: the beat says how far the log had come
+
+`beat` now holds the store's id and the number of its next batch, as of its last finished commit (`HighWater`). A restore either puts `beat` back, which its times show, or skips it.
+Then the store opens behind that number, and counts as having lost keys, as after damage.
+
+| Choice | Why |
+|---|---|
+| The opening judges, and not the check of the folder before it | Only a replay finds the log's end. The verdict goes into the manifest before any new batch, so a crash can't erase it |
+| The number comes from memory, after the commit mark's sync | The files could show a batch that is in the page cache only. A power cut would then leave a sound store behind its beat |
+| The beat that a start makes carries the old number | The node may be killed before its store has opened |
+| A store that is behind goes on from the beat's number | A beat that can't be renewed would otherwise condemn it at every start |
+| A copied `beat` gives no number, and `node adopt` deletes it | The tool may have read it after the logs |
+
+**Tests.** `FileLedgerTest.aBackupThatSkipsTheMarksAndGetsNewTimesIsBehindTheBeat` and `DamageTest.filesFromBeforeTheHighWaterHaveLostKeysOnce` failed without the check.
+For the other direction, the engine's rig keeps the very latest number through every kill, power cut, failed sync and full disk, and `RandomFaultsTest` allows no lost keys there.
+
+**Cost.** One more line in `beat`, which 0.4.0 ignores. `status` calls such a disk bad, and not a copy. A disk that loses synced writes is now noticed too.
+
+**What is left.**
+
+- **The last second before a crash** (`andSoShouldOneThatLeavesTheLinkAlone`, expected to fail). The number doesn't help, since the last beat is older than the backup.
+  Take two histories. In one, the node is killed at the moment of the backup, and `tar --atime-preserve` or `chmod` then touches its files. In the other, it commits more, is killed before its next beat, and the backup is written in place with its times.
+  Both leave the same names, inodes, bytes, and times of creation and modification, and both touch the files. The first must start as sound, so no check at a start can refuse the second.
+  Only a commit that makes a new inode would part them. That was measured above at 2.5 times a commit's latency, and was not built. Release 0.4.0 misses these backups too, and those of the whole last minute.
+- **A disk with no free byte** leaves `beat` empty, so a restore in place that skips it passes as before (`andShouldBeNoticedThoughAFullDiskLeftTheBeatEmpty`, expected to fail). An extended attribute could hold the number without a block on some file systems. That was not tried.
+- `node hand-over` opens no store, so it doesn't see that a folder which was restored so, and never started, is behind.

@@ -11,6 +11,7 @@ import io.steadytail.engine.clean.Refill;
 import io.steadytail.engine.format.Change;
 import io.steadytail.engine.index.Entries;
 import io.steadytail.engine.index.Index;
+import io.steadytail.engine.log.HighWater;
 import io.steadytail.engine.log.LogWriter;
 import io.steadytail.engine.log.StoredValue;
 import java.nio.ByteBuffer;
@@ -71,12 +72,21 @@ public final class LsmStore implements WritableStore, AutoCloseable {
       EngineSettings settings,
       UUID clusterId,
       Completion<LsmStore> done) {
-    open(loop, disk, pacer, settings, new MemoryBudget(settings, 1), clusterId, done);
+    open(
+        loop,
+        disk,
+        pacer,
+        settings,
+        new MemoryBudget(settings, 1),
+        new HighWater(),
+        clusterId,
+        done);
   }
 
   /**
    * The same for a store that shares its memory with others.
    *
+   * @param highWater a store that opens behind it has lost keys. The store then keeps it current
    * @return a count that rises for as long as the opening gets anything done
    */
   public static LongSupplier open(
@@ -85,11 +95,13 @@ public final class LsmStore implements WritableStore, AutoCloseable {
       Pacer pacer,
       EngineSettings settings,
       MemoryBudget memory,
+      HighWater highWater,
       UUID clusterId,
       Completion<LsmStore> done) {
     var store = new LsmStore(loop, disk, pacer, settings, memory, clusterId);
     new Recovery(
             store.parts,
+            highWater,
             () -> {
               store.start();
               done.succeeded(store);

@@ -12,6 +12,7 @@ import io.steadytail.engine.index.Index;
 import io.steadytail.engine.io.Device;
 import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.io.Sectors;
+import io.steadytail.engine.log.HighWater;
 import io.steadytail.engine.log.LogReplay;
 import io.steadytail.engine.log.Segment;
 import io.steadytail.engine.runs.RunLoader;
@@ -51,13 +52,15 @@ final class Recovery {
   private final Parts parts;
   private final Device device;
   private final Catalog catalog;
+  private final HighWater highWater;
   private final Runnable done;
   private final Consumer<IOException> failed;
   private int endedLines;
   private @Nullable String damagedFile;
 
-  Recovery(Parts parts, Runnable done, Consumer<IOException> failed) {
+  Recovery(Parts parts, HighWater highWater, Runnable done, Consumer<IOException> failed) {
     this.parts = parts;
+    this.highWater = highWater;
     this.done = done;
     this.failed = failed;
     device = parts.device;
@@ -175,10 +178,23 @@ final class Recovery {
     replay.run(
         () -> {
           noteDamage(replay.damagedFile());
-          parts.log.resume(replay.nextBatch());
+          resumeLog(replay.nextBatch());
           parts.runs.replayed(replay.replayedBytes());
           parts.space.measure(this::recordOpening);
         });
+  }
+
+  private void resumeLog(long nextBatch) {
+    long reached = highWater.nextBatchOf(catalog.label().storeId());
+    if (nextBatch < reached && damagedFile == null) {
+      LOG.warn(
+          "The log lacks its last {} commits. Older files were put back, or the disk lost synced"
+              + " writes",
+          reached - nextBatch);
+      noteDamage("the end of the log");
+    }
+    // Damage starts the log over. Its numbers go on, so that one loss counts only once.
+    parts.log.resume(Math.max(nextBatch, reached));
   }
 
   private boolean applyFromLog(Change change) {
@@ -232,6 +248,7 @@ final class Recovery {
 
   private void finish() {
     device.insistOnReads(null);
+    parts.log.keep(highWater);
     parts.supply.start(takeLeftovers());
     done.run();
   }

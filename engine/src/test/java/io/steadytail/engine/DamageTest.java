@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.core.Item;
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.log.HighWater;
 import io.steadytail.testkit.SimDisk;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,41 @@ class DamageTest {
     rig.open();
     assertThat(rig.store.integrity().hasLostKeys()).isTrue();
     assertThat(rig.read(0, "first")).isEqualTo(bytes("kept"));
+  }
+
+  @Test
+  void filesFromBeforeTheHighWaterHaveLostKeysOnce() {
+    rig.keepingHighWater().open().put(0, "first", bytes("kept"));
+    rig.sync();
+    SimDisk.Snapshot backup = rig.disk.snapshot();
+    for (int i = 0; i < 5; i++) {
+      rig.put(0, "last", bytes("lost"));
+      rig.sync();
+    }
+    rig.kill();
+    HighWater.Mark noted = rig.highWater.get();
+
+    rig.disk.rollBack(backup);
+    rig.open();
+    assertThat(rig.store.integrity().hasLostKeys()).isTrue();
+    assertThat(rig.read(0, "first")).isEqualTo(bytes("kept"));
+
+    rig.powerCycle();
+    assertThat(rig.store.integrity().hasLostKeys()).as("after a crash").isTrue();
+
+    rig.store.integrity().acknowledgeLostKeys();
+    rig.sync();
+    rig.highWater.set(noted);
+    rig.powerCycle();
+    assertThat(rig.store.integrity().hasLostKeys()).as("once that is saved").isFalse();
+  }
+
+  @Test
+  void theHighWaterOfAnotherStoreSaysNothing() {
+    rig.keepingHighWater().open().kill();
+    rig.highWater.set(new HighWater.Mark(rig.highWater.get().storeId() + 1, 1000));
+
+    assertThat(rig.open().store.integrity().hasLostKeys()).isFalse();
   }
 
   @Test

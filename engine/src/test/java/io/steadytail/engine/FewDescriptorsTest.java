@@ -6,6 +6,7 @@ import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.files.FileDisk;
+import io.steadytail.engine.log.HighWater;
 import io.steadytail.testkit.UnlimitedPacer;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,7 +27,16 @@ class FewDescriptorsTest {
       var memory = new MemoryBudget(settings, 1);
       LsmStore store =
           loop.await(
-              done -> LsmStore.open(loop, disk, pacer, settings, memory, StoreRig.CLUSTER, done));
+              done ->
+                  LsmStore.open(
+                      loop,
+                      disk,
+                      pacer,
+                      settings,
+                      memory,
+                      new HighWater(),
+                      StoreRig.CLUSTER,
+                      done));
 
       for (int i = 1; scrubSteps.get() < 3; i++) {
         var item =

@@ -7,6 +7,7 @@ import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.core.disk.Completion;
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.log.HighWater;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimWorld;
@@ -32,6 +33,7 @@ final class StoreRig {
   final TreeSet<String> reportedDamage = new TreeSet<>();
   EngineSettings settings = EngineSettings.tiny();
   Supplier<MemoryBudget> memory = () -> new MemoryBudget(settings, 1);
+  final HighWater highWater = new HighWater();
   UUID clusterId = CLUSTER;
   ToLongFunction<Work> sliceDelayNanos = _ -> 0;
   LsmStore store;
@@ -40,10 +42,17 @@ final class StoreRig {
   SimLoop loop;
   private IOException refusal;
   private long counter;
+  private boolean keepsHighWater;
 
   StoreRig(long seed) {
     world = new SimWorld(seed);
     disk = new SimDisk(seed);
+  }
+
+  /** It then outlives every crash, as if a node had noted it at the very last moment. */
+  StoreRig keepingHighWater() {
+    keepsHighWater = true;
+    return this;
   }
 
   byte[] cachedValue(int partition, byte[] key) {
@@ -83,6 +92,7 @@ final class StoreRig {
         pacer,
         settings,
         memory.get(),
+        keepsHighWater ? highWater : new HighWater(),
         clusterId,
         new Completion<>() {
           @Override

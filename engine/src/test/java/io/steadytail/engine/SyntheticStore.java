@@ -12,6 +12,7 @@ import io.steadytail.engine.format.Label;
 import io.steadytail.engine.format.Location;
 import io.steadytail.engine.format.Manifest.SegmentInfo;
 import io.steadytail.engine.io.Sectors;
+import io.steadytail.engine.log.HighWater;
 import io.steadytail.engine.log.Segment;
 import io.steadytail.testkit.SimWorld;
 import io.steadytail.testkit.UnlimitedPacer;
@@ -81,7 +82,7 @@ final class SyntheticStore implements Loop {
           }
           parts.runs.flush(() -> written.complete(true));
         };
-    new Recovery(parts, fill, written::completeExceptionally).start();
+    new Recovery(parts, new HighWater(), fill, written::completeExceptionally).start();
     await(written);
     parts.device.shutDown();
     open();

@@ -53,7 +53,7 @@ final class Workload {
     longSteps = kind == Kind.RECORDS;
     partitions = longSteps ? List.of(0, 1, Records.of(0), Records.of(1)) : List.of(0, 1, 2, 3);
     inSequenceOrder = !writesAhead;
-    rig = new StoreRig(seed).open();
+    rig = new StoreRig(seed).keepingHighWater().open();
     random = new SplittableRandom(seed);
     keys = 4 << random.nextInt(8);
     maxValueBytes = 16 << random.nextInt(8);

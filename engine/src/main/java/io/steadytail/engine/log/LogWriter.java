@@ -52,6 +52,7 @@ public final class LogWriter {
   private final BatchEncoder encoder = new BatchEncoder();
 
   private ToLongFunction<Change.Put> newestSequence = Change.Put::sequence;
+  private HighWater highWater = new HighWater();
   private @Nullable Segment active;
   private int segmentNumber;
   private int sector;
@@ -101,6 +102,16 @@ public final class LogWriter {
     segmentNumber = catalog.takeNumber();
     sector = Label.SECTORS;
     batchNumber = nextBatch;
+  }
+
+  /** Call it once the opening is durable. */
+  public void keep(HighWater kept) {
+    highWater = kept;
+    raiseHighWater();
+  }
+
+  private void raiseHighWater() {
+    highWater.set(new HighWater.Mark(catalog.label().storeId(), batchNumber));
   }
 
   /** Names who knows the sequence number of the newest put of a key that is not yet durable. */
@@ -343,6 +354,7 @@ public final class LogWriter {
     durable += count;
     sector += sectors;
     batchNumber++;
+    raiseHighWater();
     loggedBytes += (long) sectors * Sectors.BYTES;
     space.logged(sectors * Sectors.BYTES);
     device.counters.commits++;

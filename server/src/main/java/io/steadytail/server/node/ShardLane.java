@@ -162,6 +162,7 @@ final class ShardLane {
             pacer,
             engine,
             memory,
+            lane.highWater(),
             map.clusterId(),
             serve);
     watchOpening(progress);

@@ -4,16 +4,23 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.steadytail.engine.log.HighWater;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that a running node makes anew each second, and whose time of modification follows from
  * its time of creation. Any older backup brings an older one, which no tool can make fit. Reading
  * it, or changing its owner or its rights, alters neither time.
+ *
+ * <p>It holds the store's {@link HighWater}, which shows a restore that skips this file.
  *
  * <p>Unlike {@link Origin} it needs no free block, and it may be missing.
  */
@@ -27,21 +34,31 @@ final class Beat {
   private static final long RENAME_MILLIS = 2000;
 
   /** It is empty on a full disk. */
-  private static final Pattern TEXT = Pattern.compile("(?:-?[0-9]+\n)?");
+  private static final Pattern TEXT =
+      Pattern.compile("(?:-?[0-9]+\n(?:store ([0-9a-f]{16}) next ([0-9]{1,18})\n)?)?");
 
   private static final int MOST_TEXT_BYTES = 128;
 
   private Beat() {}
 
   /** It blocks. */
-  static void renew(Path folder) throws IOException {
+  static void renew(Path folder, HighWater.@Nullable Mark mark) throws IOException {
     Path draft = folder.resolve(FILE + ".new");
     Files.deleteIfExists(draft);
     long millis = modifiedMillisFor(FileTimes.read(Files.createFile(draft)));
+    String reached =
+        mark == null
+            ? ""
+            : "store "
+                + HexFormat.of().toHexDigits(mark.storeId())
+                + " next "
+                + mark.nextBatch()
+                + "\n";
     try {
-      Files.writeString(draft, millis + "\n");
+      // The time is for tools that skip a file whose contents are unchanged.
+      Files.writeString(draft, millis + "\n" + reached);
     } catch (IOException _) {
-      // The text is only for tools that skip a file whose contents are unchanged.
+      // On a full disk, its times still show any restore that doesn't skip it.
     }
     Files.setLastModifiedTime(draft, FileTime.fromMillis(millis));
     long startNanos = System.nanoTime();
@@ -67,6 +84,17 @@ final class Beat {
     return !fits(times)
         && madeAtMillis(times) >= NANOSECONDS.toMillis(Origin.markedAtNanos(folder))
         && TEXT.matcher(textOf(file)).matches();
+  }
+
+  /** A copied one has none: it may have been read after the store's files. */
+  static Optional<HighWater.Mark> markIn(Path folder) throws IOException {
+    Path file = folder.resolve(FILE);
+    Matcher text = TEXT.matcher(textOf(file));
+    return text.matches() && text.group(1) != null && fits(FileTimes.read(file))
+        ? Optional.of(
+            new HighWater.Mark(
+                HexFormat.fromHexDigitsToLong(text.group(1)), Long.parseLong(text.group(2))))
+        : Optional.empty();
   }
 
   /** One that can't be read is judged by its times alone. */

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.steadytail.engine.log.HighWater;
 import io.steadytail.replica.Provenance;
 import io.steadytail.server.config.NodeConfig;
 import io.steadytail.server.config.Values;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -33,6 +35,7 @@ final class DataFolder implements AutoCloseable {
 
   private final List<Path> subfolders = new ArrayList<>();
   private final Map<Path, Marks> marks = new HashMap<>();
+  private final Map<Path, HighWater> highWaters = new ConcurrentHashMap<>();
   private final Path path;
   private final FileChannel lock;
   private boolean storesClosed;
@@ -93,6 +96,15 @@ final class DataFolder implements AutoCloseable {
     return subfolders.getLast();
   }
 
+  /** For the store in a subfolder. {@link #provenance} sets it to what was last noted. */
+  HighWater highWaterOf(Path subfolder) {
+    return highWaters.computeIfAbsent(subfolder, _ -> new HighWater());
+  }
+
+  private Marks newMarks(Path shard) {
+    return new Marks(shard, highWaterOf(shard));
+  }
+
   /** One shard's copied files make it a copy. Call it once, before the stores open. */
   Provenance provenance() throws IOException {
     Provenance found = examine();
@@ -100,9 +112,10 @@ final class DataFolder implements AutoCloseable {
       syncCopy(path);
     }
     for (Path shard : shardFolders()) {
+      Beat.markIn(shard).ifPresent(highWaterOf(shard)::set);
       if (found == Provenance.OWN) {
         // These take the ledger's place until there is a new one.
-        new Marks(shard).keepWithoutLedger();
+        newMarks(shard).keepWithoutLedger();
       }
       try {
         FileLedger.discard(shard);
@@ -186,12 +199,12 @@ final class DataFolder implements AutoCloseable {
    */
   synchronized void markAsClosed() {
     storesClosed = true;
-    shardFolders().forEach(shard -> marks.computeIfAbsent(shard, Marks::new).keepLast());
+    shardFolders().forEach(shard -> marks.computeIfAbsent(shard, this::newMarks).keepLast());
   }
 
   private synchronized void keepMarks(Path shard) {
     if (!storesClosed && lock.isOpen()) {
-      marks.computeIfAbsent(shard, Marks::new).keep();
+      marks.computeIfAbsent(shard, this::newMarks).keep();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.steadytail.server.process;
 
+import io.steadytail.engine.log.HighWater;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,14 +13,16 @@ final class Marks {
   private static final int BEATS_PER_ORIGIN = 60;
 
   private final Path shard;
+  private final HighWater highWater;
   private FileLedger ledger;
   private long beats;
   private boolean originIsDue;
   private boolean hasBeat;
   private boolean wasOverwritten;
 
-  Marks(Path shard) {
+  Marks(Path shard, HighWater highWater) {
     this.shard = shard;
+    this.highWater = highWater;
     ledger = new FileLedger(shard);
   }
 
@@ -46,7 +49,7 @@ final class Marks {
         tryToMark();
       }
       hasBeat = false;
-      Beat.renew(shard);
+      Beat.renew(shard, highWater.get());
       hasBeat = !Beat.isCopy(shard);
       if (withLedger) {
         ledger.update();

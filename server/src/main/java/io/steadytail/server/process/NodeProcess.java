@@ -285,7 +285,9 @@ public final class NodeProcess {
         new NettyNetwork(loop, Node.codecs(), clusterId, new Access(security.tls(), null));
     networks.put(lane, network);
     boolean direct = config.io() == NodeConfig.Io.DIRECT;
-    return new Lane(loop, network, EpollReadiness.disk(loop, folder.subfolder(name), direct));
+    var files = folder.subfolder(name);
+    return new Lane(
+        loop, network, EpollReadiness.disk(loop, files, direct), folder.highWaterOf(files));
   }
 
   private NodeSettings settings(int shards, MemoryPlan memory, boolean found) {

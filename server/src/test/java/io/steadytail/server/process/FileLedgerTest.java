@@ -13,6 +13,7 @@ import io.steadytail.core.disk.Completion;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.LsmStore;
+import io.steadytail.engine.MemoryBudget;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.format.ManifestFiles;
 import io.steadytail.replica.Provenance;
@@ -39,6 +40,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a starting node makes of a folder whose files were put back, with no sign in its origin. */
 class FileLedgerTest {
   @TempDir private Path dir;
+  private final SimWorld world = new SimWorld(1);
+  private final SimDisk disk = new SimDisk(1);
+  private SimLoop storeLoop;
+  private byte keys;
   private DataFolder folder;
   private Path shard;
 
@@ -385,6 +390,50 @@ class FileLedgerTest {
     assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
   }
 
+  @Test
+  void aBackupThatSkipsTheMarksAndGetsNewTimesIsBehindTheBeat() throws Exception {
+    SimDisk.Snapshot backup = backUpARealStoreAndRunOn();
+
+    disk.rollBack(backup);
+    storeFilesToShard(backup);
+
+    assertThat(countsAsLostAtTheSecondStart()).isTrue();
+  }
+
+  /** An open bug: see journal/bugs/restores-in-place.md. */
+  @Test
+  void andShouldBeNoticedThoughAFullDiskLeftTheBeatEmpty() throws Exception {
+    SimDisk.Snapshot backup = backUpARealStoreAndRunOn();
+    Path beat = shard.resolve(Beat.FILE);
+    FileTime made = Files.getLastModifiedTime(beat);
+    Files.setLastModifiedTime(Files.write(beat, new byte[0]), made);
+
+    disk.rollBack(backup);
+    storeFilesToShard(backup);
+
+    boolean isLost = countsAsLostAtTheSecondStart();
+    KnownBug.expectFailure("noticed", () -> assertThat(isLost).as("noticed").isTrue());
+  }
+
+  @Test
+  void aStoreThatLostPowerJustAfterABeatHasLostNothing() throws Exception {
+    backUpARealStoreAndRunOn();
+
+    disk.powerLoss();
+
+    assertThat(countsAsLostAtTheSecondStart()).isFalse();
+  }
+
+  @Test
+  void aBeatThatWasCopiedGivesNoMark() throws Exception {
+    backUpARealStoreAndRunOn();
+    assertThat(Beat.markIn(shard)).contains(folder.highWaterOf(shard).get());
+
+    putBack(backUp(Beat.FILE));
+
+    assertThat(Beat.markIn(shard)).isEmpty();
+  }
+
   /** As {@code cp -a} does. */
   @Test
   void aToolThatPutsTheLinkBackTooShowsABackupFromTheLastSecond() throws Exception {
@@ -486,15 +535,38 @@ class FileLedgerTest {
 
   /** Returns the names of its manifests and its first log. */
   private List<String> makeARealStore() throws Exception {
-    var world = new SimWorld(1);
-    var disk = new SimDisk(1);
+    try (LsmStore store = openStore()) {
+      commit(store);
+    }
+    storeFilesToShard(disk.snapshot());
+    List<String> used = new ArrayList<>(ManifestFiles.NAMES);
+    used.add(
+        disk.fileNames().stream()
+            .filter(name -> name.startsWith("log-"))
+            .min(Comparator.comparingInt(name -> Integer.parseInt(name.substring(4))))
+            .orElseThrow());
+    return used;
+  }
+
+  /** Writes them in place, with new times. */
+  private void storeFilesToShard(SimDisk.Snapshot files) throws IOException {
+    for (var file : files.files().entrySet()) {
+      Files.write(shard.resolve(file.getKey()), file.getValue());
+    }
+  }
+
+  private LsmStore openStore() {
     SimLoop loop = world.newLoop();
+    storeLoop = loop;
+    var settings = EngineSettings.tiny();
     List<LsmStore> opened = new ArrayList<>();
     LsmStore.open(
         loop,
         disk.mount(loop),
         new UnlimitedPacer(loop),
-        EngineSettings.tiny(),
+        settings,
+        new MemoryBudget(settings, 1),
+        folder.highWaterOf(shard),
         new UUID(1, 2),
         new Completion<>() {
           @Override
@@ -508,21 +580,42 @@ class FileLedgerTest {
           }
         });
     world.await(() -> !opened.isEmpty());
-    try (LsmStore store = opened.getFirst()) {
-      var item = new Item(new byte[] {1}, new Version(1, 1, 0), Item.NEVER, new byte[1]);
-      assertThat(store.put(0, item, Work.FOREGROUND)).isEqualTo(Store.Put.ACCEPTED);
-      world.await(() -> store.get(0, item.key()) != null);
+    return opened.getFirst();
+  }
+
+  private void commit(LsmStore store) {
+    var item = new Item(new byte[] {++keys}, new Version(1, 1, 0), Item.NEVER, new byte[1]);
+    assertThat(store.put(0, item, Work.FOREGROUND)).isEqualTo(Store.Put.ACCEPTED);
+    world.await(() -> store.get(0, item.key()) != null);
+  }
+
+  /** The node commits once after the backup, beats, and is killed. Returns the backup. */
+  private SimDisk.Snapshot backUpARealStoreAndRunOn() throws IOException {
+    folder.provenance();
+    try (LsmStore store = openStore()) {
+      commit(store);
+      SimDisk.Snapshot backup = disk.snapshot();
+      commit(store);
+      storeFilesToShard(disk.snapshot());
+      mark();
+      storeLoop.kill();
+      disk.killProcess();
+      return backup;
     }
-    List<String> used = new ArrayList<>(ManifestFiles.NAMES);
-    for (var file : disk.snapshot().files().entrySet()) {
-      Files.write(shard.resolve(file.getKey()), file.getValue());
+  }
+
+  /** The first start ends before its store has opened. */
+  private boolean countsAsLostAtTheSecondStart() throws IOException {
+    boolean isCopy = false;
+    for (int start = 0; start < 2; start++) {
+      folder.close();
+      folder = DataFolder.lock(dir.resolve("node"));
+      shard = folder.subfolder("shard-0");
+      isCopy = folder.provenance().isCopy();
     }
-    used.add(
-        disk.fileNames().stream()
-            .filter(name -> name.startsWith("log-"))
-            .min(Comparator.comparingInt(name -> Integer.parseInt(name.substring(4))))
-            .orElseThrow());
-    return used;
+    try (LsmStore store = openStore()) {
+      return isCopy || store.integrity().hasLostKeys();
+    }
   }
 
   private void restoreFromTheLastSecond() throws Exception {
@@ -549,7 +642,7 @@ class FileLedgerTest {
   }
 
   private Marks mark() {
-    var marks = new Marks(shard);
+    var marks = new Marks(shard, folder.highWaterOf(shard));
     marks.keep();
     return marks;
   }

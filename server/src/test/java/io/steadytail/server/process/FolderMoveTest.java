@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.steadytail.engine.log.HighWater;
 import io.steadytail.replica.Provenance;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ class FolderMoveTest {
       Files.createFile(folder.subfolder(DataFolder.CONTROL).resolve("node"));
       Path shard = folder.subfolder("shard-0");
       Files.createFile(shard.resolve("log-1"));
-      new Marks(shard).keep();
+      new Marks(shard, new HighWater()).keep();
       assumeTrue(Origin.hasTimeOfCreation(shard), "files here have no time of creation");
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.steadytail.engine.log.HighWater;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,7 +83,7 @@ class OriginTest {
     Path full = marked("full");
     String origin = Files.readString(full.resolve(Origin.FILE));
     Files.createDirectories(full.resolve(Origin.FILE + ".new/obstacle"));
-    var marks = new Marks(full);
+    var marks = new Marks(full, new HighWater());
     marks.keep();
     Path beat = full.resolve(Beat.FILE);
     FileTime backedUp = Files.getLastModifiedTime(beat);
@@ -120,7 +121,7 @@ class OriginTest {
   @Test
   void aMarkThatFailsIsTriedAgain() throws Exception {
     Path obstacle = Files.createDirectories(dir.resolve(Origin.FILE + ".new/obstacle"));
-    var marks = new Marks(dir);
+    var marks = new Marks(dir, new HighWater());
     marks.keep();
     assertThat(dir.resolve(Origin.FILE)).doesNotExist();
     assertThat(Origin.isCopy(dir)).isFalse();

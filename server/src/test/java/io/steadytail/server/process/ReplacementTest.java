@@ -3,6 +3,7 @@ package io.steadytail.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.steadytail.engine.log.HighWater;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -57,7 +58,7 @@ class ReplacementTest {
   @Test
   void aBeatIsSyncedBeforeItGetsItsNameAndTheFolderAfter() throws IOException {
     Path shard = Files.createDirectory(dir.resolve("shard-0"));
-    var marks = new Marks(shard);
+    var marks = new Marks(shard, new HighWater());
     marks.keep();
     Path events = dir.resolve("syncs.jfr");
 
