@@ -22,3 +22,10 @@ But `MixedOrder` let a life of unknown end match every later end. So the old end
 **Fix.** The first operation that sees the end fixes it. That makes the checker stricter everywhere.
 
 **Test.** `MixedOrderTest.aLifeOfUnknownEndKeepsTheEndThatWasFirstSeen`.
+
+## Checked
+
+A reviewer (a model) who made neither change read both.
+
+- `Mishaps` is as strict about data. It allows a little more than the nodes demand, since it counts a word that is sent and then lost, and one from a node that is no member. With a planted needless wait, the same 16 of 300 seeds failed before and after.
+- `MixedOrder` is only stricter. A read that fixes an end is no longer placed without a choice, so no right order is ruled out.

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The simulator's own record of who restarted, who was left out then, and whose disk it took.
  *
- * <p>It judges the nodes' demands for an operator, so it never reads which disks they doubt or call
- * bad. The wire only shows it whom a fence leaves out, when a catch-up has ended, and who gives up
- * its vote to stop. That begins a restart.
+ * <p>It judges the nodes' demands for an operator, so it never reads which disks they doubt. The
+ * wire only shows it whom a fence leaves out, which terms good disks have reserved, when a catch-up
+ * has ended, and who gives up its vote to stop. That begins a restart.
  */
 final class Mishaps implements SimNetwork.Filter {
   /** By node and partition. */
