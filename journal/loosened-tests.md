@@ -84,6 +84,8 @@ The other three have tests now, and so has one of the nine that were run next.
 | R11, a file is renamed again before its name is durable | Loading the spare map now syncs the folder of the scenario's only shard at each start | `RenamesTest`, on a store alone |
 | R4, an empty disk's reservation makes a restart seem unwitnessed | The pair had sealed, which excuses the restart by another rule | `norDoesOneThatHadYetToSeal` |
 
+Another 23 breaks, of rules on lost and old disks, were then run. Each was noticed.
+
 ## A third reading
 
 A third reviewer (a model) read the changes that came after the second.

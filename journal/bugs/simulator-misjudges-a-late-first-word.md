@@ -25,7 +25,9 @@ But `MixedOrder` let a life of unknown end match every later end. So the old end
 
 ## Checked
 
-A reviewer (a model) who made neither change read both.
+A reviewer (a model) who wrote none of these changes read them.
 
 - `Mishaps` is as strict about data. It allows a little more than the nodes demand, since it counts a word that is sent and then lost, and one from a node that is no member. With a planted needless wait, the same 16 of 300 seeds failed before and after.
 - `MixedOrder` is only stricter. A read that fixes an end is no longer placed without a choice, so no right order is ruled out.
+- A later sweep's seed 1011002162, with `--membership`, also waited unjudged. A member had taken a fence that left another out while it could not vote, so its last votes were still with that one. `Mishaps` now also goes by the last fence under which the member was whole, as `VoteHistory` does. The same 16 seeds still fail with the plant.
+- In seed 1011006029, with `--membership`, the history demanded the copy of a keeper that had been stopped for `accept-loss`. `Excuses` now does without it at once. By reading, that is right, and a little weaker. `Remains` still demands that copy until it is discarded, but not its deletes or its values with an expiry.

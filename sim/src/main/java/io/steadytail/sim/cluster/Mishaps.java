@@ -36,6 +36,9 @@ final class Mishaps implements SimNetwork.Filter {
     int term;
     int out = Member.NONE;
 
+    /** A fence that it took while it could not vote says nothing of its last votes. */
+    int outWhenWhole = Member.NONE;
+
     /** A fence can be saved and not shown until after the next start. */
     boolean silentSinceStart;
 
@@ -50,6 +53,7 @@ final class Mishaps implements SimNetwork.Filter {
     /** Once a later term is reserved, a snapshot's later life may have voted in it with anyone. */
     void noteStart(int reservedTerm) {
       outAtStarts.add(reservedTerm > term ? Member.NONE : out);
+      outAtStarts.add(outWhenWhole);
       termAtStart = term;
       answered.clear();
     }
@@ -75,6 +79,7 @@ final class Mishaps implements SimNetwork.Filter {
           reserved.merge(exchange.partition(), exchange.standing().reserved(), Math::max);
       if (exchange.standing().whole()) {
         copy.outAtStarts.clear();
+        copy.outWhenWhole = copy.out;
       } else if (copy.silentSinceStart || exchange.body() instanceof Body.Farewell) {
         copy.noteStart(reservedTerm);
       }
