@@ -48,3 +48,11 @@ Objecting to such a seed was tried first, and was not enough: `SeedPoll.isBeyond
 **Its cost.** A new node joins a second later if a seed hangs. It waits, and logs why, if another cluster of its name has taken over the address of a dead seed. Its answers are then the same as in the bug, with the clusters' parts swapped.
 
 The simulator's operator now restarts a new node without a seed that is gone and unlisted, as the log advises. Seed 108 with `--membership` waited for that for ever, after every control folder had been put back to a map without that seed.
+
+## A good seed that has just lost its folder (open)
+
+**Found by** an independent tester (a model), three times on real processes. A new node had stale seeds in another cluster of its name. Its one good seed started on an empty disk meanwhile, and the node joined the other cluster.
+
+**Cause.** A seed that says that it is in no cluster is accounted for. A member on a new disk says so until it has found its own.
+
+Nothing has been tried, and it has no test. A cure must still let in nodes whose other seeds all wait to join.
