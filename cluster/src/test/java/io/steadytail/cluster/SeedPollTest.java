@@ -47,6 +47,7 @@ class SeedPollTest {
     world.runFor(Duration.ofSeconds(30));
     assertThat(client.current()).isNull();
     assertThat(client.doubt()).contains("too few seeds", "a:1 is silent", "c:1 is in");
+    assertThat(client.awaitsSeeds()).isTrue();
 
     serve(ours, "b");
     world.runFor(Duration.ofSeconds(1));

@@ -6,6 +6,7 @@ import io.steadytail.cli.Subcommand;
 import io.steadytail.client.standby.Mirror;
 import io.steadytail.client.standby.Site;
 import io.steadytail.client.standby.Verification;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.server.config.Values;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -46,14 +47,18 @@ public final class MirrorCommand implements Subcommand {
         sites.outwaitSilence();
       }
       Site standby = sites.connect(cluster);
-      Site source = sites.connect(from);
       if (verify) {
+        Site source = sites.connect(from);
         return print(sites.await(() -> new Verification(source, standby).run()));
       }
+      WriteGate before = sites.await(standby.gates::glance).gate();
+      long beganNanos = sites.nowNanos();
+      Site source = sites.connect(from);
+      Duration waited = Duration.ofNanos(sites.nowNanos() - beganNanos);
       Mirror mirror = sites.onLoop(() -> new Mirror(source, standby, kept));
       var _ =
           sites.await(
-              mirror::start,
+              () -> mirror.startAfter(before, waited),
               every,
               () -> {
                 System.out.println(sites.onLoop(() -> describe(mirror.status())));

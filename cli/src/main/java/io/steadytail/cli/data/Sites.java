@@ -72,7 +72,9 @@ final class Sites implements AutoCloseable {
             () -> {
               String why = Optional.ofNullable(maps.doubt()).orElse(network.lastRefusal());
               String problem = "no cluster answered at " + option + (why == null ? "" : ": " + why);
-              if (!outwaitsSilence || why != null) {
+              boolean isSilence =
+                  why == null || (maps.awaitsSeeds() && network.lastRefusal() == null);
+              if (!outwaitsSilence || !isSilence) {
                 throw new CommandFailure(problem);
               }
               System.err.println(problem + "; still trying, so check the seeds if this lasts");
@@ -106,6 +108,10 @@ final class Sites implements AutoCloseable {
 
   <T> T onLoop(Supplier<T> question) {
     return join(CompletableFuture.supplyAsync(question, loop::execute));
+  }
+
+  long nowNanos() {
+    return onLoop(loop::nowNanos);
   }
 
   void printTroubles() {

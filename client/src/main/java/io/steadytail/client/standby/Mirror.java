@@ -78,6 +78,30 @@ public final class Mirror {
     return end;
   }
 
+  /**
+   * The same after a wait for the source's seeds, during which the standby may have been promoted.
+   *
+   * @param before the standby's gate when that wait began
+   */
+  public CompletableFuture<Boolean> startAfter(WriteGate before, Duration waited) {
+    return standby
+        .gates
+        .look()
+        .thenApply(Survey::gate)
+        .thenCompose(
+            now ->
+                before.follows(source.id()) && now.role() == WriteGate.Role.PRIMARY
+                    ? endPromoted(now, new SourceRole(source, standby).closeIfLost(now, waited))
+                    : start());
+  }
+
+  private <T> CompletableFuture<T> endPromoted(WriteGate gate, CompletableFuture<String> closing) {
+    return closing.thenApply(
+        outcome -> {
+          throw new RefusedException(describeStranger(gate) + outcome);
+        });
+  }
+
   /** Null until it has claimed the standby. */
   public @Nullable Status status() {
     return run == null ? null : run.status();
@@ -318,12 +342,7 @@ public final class Mirror {
 
     private CompletableFuture<Survey> checkStandby(Survey now) {
       if (now.losses() == losses && now.gate().role() == WriteGate.Role.PRIMARY) {
-        return sourceRole
-            .closeIfLost(now.gate())
-            .thenApply(
-                outcome -> {
-                  throw new RefusedException(describeStranger(now.gate()) + outcome);
-                });
+        return endPromoted(now.gate(), sourceRole.closeIfLost(now.gate()));
       } else if (now.losses() == losses) {
         checkHolds(gate, now.gate());
         return CompletableFuture.completedFuture(now);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.steadytail.client.feed.Survey;
 import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.feed.WriteGate.Role;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +42,7 @@ final class SourceRole {
    */
   CompletableFuture<String> closeIfLost(WriteGate promoted) {
     WriteGate last = seen;
-    if (last == null || last.role() == Role.STANDBY) {
+    if (last != null && last.role() == Role.STANDBY) {
       return completedFuture("");
     }
     return source
@@ -51,10 +52,22 @@ final class SourceRole {
             found -> found.isPresent() ? completedFuture("") : closeOnReturn(last, promoted));
   }
 
-  /** Its first gate needs no claim, so each replica closes at once, and any command outranks it. */
-  private CompletableFuture<String> closeOnReturn(WriteGate last, WriteGate promoted) {
+  /** The same for a source that kept a starting mirror waiting, and has only just answered. */
+  CompletableFuture<String> closeIfLost(WriteGate promoted, Duration silent) {
+    return silent.compareTo(source.interval.multipliedBy(INTERVALS_UNTIL_LOST)) >= 0
+        ? closeOnReturn(null, promoted)
+        : closeIfLost(promoted);
+  }
+
+  /**
+   * Its first gate needs no claim, so each replica closes at once, and any command outranks it.
+   *
+   * @param last null if it has never seen the source's gate, and so must look first
+   */
+  private CompletableFuture<String> closeOnReturn(@Nullable WriteGate last, WriteGate promoted) {
     LOG.warn("The standby was promoted. The mirror stays to close the old primary if it returns");
-    CompletableFuture<Survey> closing = source.gates.raise(last.closed());
+    CompletableFuture<Survey> closing =
+        last == null ? source.gates.look() : source.gates.raise(last.closed());
     cancelOnceDemoted(closing, promoted);
     return closing
         .thenCompose(found -> fence(last, found, promoted))
@@ -66,8 +79,11 @@ final class SourceRole {
   }
 
   /** A switch that was under way may have opened the source again, or may yet. */
-  private CompletableFuture<Survey> fence(WriteGate last, Survey found, WriteGate promoted) {
-    if (found.gate().lastStandby() > last.generation()) {
+  private CompletableFuture<Survey> fence(
+      @Nullable WriteGate last, Survey found, WriteGate promoted) {
+    if (last == null
+        ? found.gate().role() == Role.STANDBY
+        : found.gate().lastStandby() > last.generation()) {
       return completedFuture(found); // It has followed the new primary, so its role is meant.
     }
     return standby

@@ -41,6 +41,7 @@ public final class MapFollower implements MapSource, Receiver {
 
   private @Nullable Link source;
   private volatile @Nullable String doubt;
+  private volatile boolean awaitsSeeds;
   private int nextSeed;
   private long ticks;
   private long heardAtTick;
@@ -71,6 +72,11 @@ public final class MapFollower implements MapSource, Receiver {
   /** Why the seeds' answers give no map yet, if any has answered. Any thread may ask. */
   public @Nullable String doubt() {
     return doubt;
+  }
+
+  /** Whether the last doubt was only that too few seeds answer. Any thread may ask. */
+  public boolean awaitsSeeds() {
+    return awaitsSeeds;
   }
 
   @Override
@@ -207,6 +213,13 @@ public final class MapFollower implements MapSource, Receiver {
 
     @Override
     public void unsettled(@Nullable String why) {
+      awaitsSeeds = false;
+      doubt = why;
+    }
+
+    @Override
+    public void tooFewAnswer(String why) {
+      awaitsSeeds = true;
       doubt = why;
     }
   }

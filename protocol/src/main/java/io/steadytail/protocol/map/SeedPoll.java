@@ -47,6 +47,11 @@ public final class SeedPoll {
      */
     void unsettled(@Nullable String doubt);
 
+    /** The same, where all that answer agree, so that it ends once more seeds have started. */
+    default void tooFewAnswer(String doubt) {
+      unsettled(doubt);
+    }
+
     /** Whether a map shows by itself that it is not the asker's. */
     default boolean rulesOut(ClusterMap map) {
       return false;
@@ -157,6 +162,8 @@ public final class SeedPoll {
       settled = true;
       network.settleOn(ranked.getFirst().clusterId());
       verdict.settled(ranked.getFirst());
+    } else if (allHeard && !leads && ranked.size() == 1) {
+      verdict.tooFewAnswer(doubt(1));
     } else if (allHeard) {
       verdict.unsettled(objection != null ? objection : answered ? doubt(ranked.size()) : null);
     }

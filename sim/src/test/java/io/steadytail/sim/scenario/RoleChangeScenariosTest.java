@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.steadytail.client.standby.Mirror;
 import io.steadytail.client.standby.Roles;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.WriteGate;
@@ -686,6 +687,40 @@ class RoleChangeScenariosTest extends StandbyScene {
     assertThat(mirror.refusal()).contains("is a primary", "closed");
     assertRefusesWrites(inEast);
     rejoin(new ArrayList<>()).await();
+  }
+
+  @Scenario
+  void soDoesOneThatStartedWhileOnlyOneNodeOfTheSourceWasLeft() {
+    markAndMirror().kill();
+    List<SimNode> lost = List.of(east.withId(1), east.withId(2));
+    lost.forEach(SimNode::cutPower);
+    Job mirror = regions.mirror(east, west);
+    pass(3000);
+    promote().await();
+    pass(3000);
+
+    lost.forEach(SimNode::start);
+
+    mirror.refusal();
+    assertRefusesWrites(inEast);
+  }
+
+  @Scenario
+  void soDoesOneThatWaitedForTheSourcesSeedsButNotForASourceThatAnswered() {
+    markAndMirror().kill();
+    WriteGate before = survey(west).gate();
+    promote().await();
+
+    startMirrorAfter(before, Duration.ZERO).refusal();
+    done(inEast.put(KEY, 1));
+    startMirrorAfter(before, Duration.ofSeconds(5)).refusal();
+
+    assertRefusesWrites(inEast);
+  }
+
+  private Job startMirrorAfter(WriteGate before, Duration waited) {
+    return regions.start(
+        east, west, (from, to) -> new Mirror(from, to, regions.keep).startAfter(before, waited));
   }
 
   @Scenario
