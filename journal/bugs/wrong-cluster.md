@@ -48,11 +48,16 @@ Objecting to such a seed was tried first, and was not enough: `SeedPoll.isBeyond
 **Its cost.** A new node joins a second later if a seed hangs. It waits, and logs why, if another cluster of its name has taken over the address of a dead seed. Its answers are then the same as in the bug, with the clusters' parts swapped.
 
 The simulator's operator now restarts a new node without a seed that is gone and unlisted, as the log advises. Seed 108 with `--membership` waited for that for ever, after every control folder had been put back to a map without that seed.
+That seed's node D seemed never to listen. It did, but the fault "removal of a live node" had cut its control lane, and that cut outlasts the faults.
 
-## A good seed that has just lost its folder (open)
+## A good seed that has just lost its folder
 
 **Found by** an independent tester (a model), three times on real processes. A new node had stale seeds in another cluster of its name. Its one good seed started on an empty disk meanwhile, and the node joined the other cluster.
 
 **Cause.** A seed that says that it is in no cluster is accounted for. A member on a new disk says so until it has found its own.
 
-Nothing has been tried, and it has no test. A cure must still let in nodes whose other seeds all wait to join.
+**Fix.** A node that is in no cluster says which one its own seeds lead to, and is accounted for only if that is the same one. Never accounting for it would keep out new nodes that are each other's seeds.
+
+**Tests.** `norIfItsOwnSeedHasJustLostItsFolder`, and `newNodesThatAreEachOthersSeedsAllJoin` for the other direction.
+
+**Cost.** A new node waits, and logs why, while one of its seeds is an empty node that has reached no cluster, or is an empty node of 0.4.0.

@@ -283,7 +283,8 @@ public final class ControlLane implements Receiver {
             seats.seat(),
             participant != null,
             led,
-            site.settings().partitions()));
+            site.settings().partitions(),
+            admission.leadsTo()));
   }
 
   private final class Verdict implements Admission.Verdict {

@@ -136,6 +136,11 @@ public final class Admission {
     return clusterId;
   }
 
+  /** As {@link Control.Description} describes it. */
+  public @Nullable UUID leadsTo() {
+    return clusterId == null ? search.leadsTo() : null;
+  }
+
   /** That of the folder's cluster, or else that of the settings. */
   public ClusterName clusterName() {
     return savedName == null ? name : new ClusterName(savedName, false);

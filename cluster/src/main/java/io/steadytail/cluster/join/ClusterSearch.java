@@ -72,6 +72,12 @@ final class ClusterSearch implements SeedPoll.Verdict {
     return cluster.equals(found);
   }
 
+  /** The cluster that it has found, or else the only one that it may yet find. */
+  @Nullable UUID leadsTo() {
+    List<UUID> candidates = poll == null ? List.of() : poll.candidates();
+    return found == null && candidates.size() == 1 ? candidates.getFirst() : found;
+  }
+
   /** Those that have answered for the cluster. None until it is found. */
   List<Endpoint> seedsToAsk() {
     return poll == null || found == null ? List.of() : poll.seedsIn(found);
@@ -105,7 +111,7 @@ final class ClusterSearch implements SeedPoll.Verdict {
         others.stream().filter(seed -> mayBeInAnother(seed, map)).map(Endpoint::address).toList();
     return unsure.isEmpty() || listsSelf(map) || !name.allows(map, self)
         ? null
-        : ("the seeds lead to the cluster %s, but at %s another cluster answers, or none and it isn't listed."
+        : ("the seeds lead to the cluster %s, but the node at %s is in another, has yet to find this one, or is silent and not listed."
                 + " Start what should run there, or leave only this node's cluster in its 'seeds'")
             .formatted(map.clusterId(), String.join(", ", unsure));
   }
@@ -145,11 +151,12 @@ final class ClusterSearch implements SeedPoll.Verdict {
       return true;
     }
     Control.Description said = described.get(seed);
-    return said == null
-        ? !seed.address().equals(self.address())
-            && map.members().values().stream()
-                .map(Member::address)
-                .noneMatch(seed.address()::equals)
-        : said.clusterId() != null && !said.clusterId().equals(map.clusterId());
+    if (said == null) {
+      return !seed.address().equals(self.address())
+          && map.members().values().stream().map(Member::address).noneMatch(seed.address()::equals);
+    }
+    // One that is in no cluster may be a member of another, on a new disk.
+    return !said.self().address().equals(self.address())
+        && !map.clusterId().equals(said.clusterId() == null ? said.leadsTo() : said.clusterId());
   }
 }

@@ -56,6 +56,8 @@ public sealed interface Control extends Message {
    * @param admitted whether it has passed its own checks, and runs as a member
    * @param led whether it has lately heard from a leader
    * @param partitions how many its settings give a new cluster
+   * @param leadsTo while it is in no cluster, the only one that its seeds have answered for.
+   *     Release 0.4.0 gives none
    */
   record Description(
       Member self,
@@ -65,7 +67,8 @@ public sealed interface Control extends Message {
       @JsonSetter(nulls = Nulls.SET) @Nullable Seat seat,
       boolean admitted,
       boolean led,
-      int partitions)
+      int partitions,
+      @JsonSetter(nulls = Nulls.SET) @Nullable UUID leadsTo)
       implements Control {}
 
   /** Answered by {@link Life}, if the folder is in a cluster. */

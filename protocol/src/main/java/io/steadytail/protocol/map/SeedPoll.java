@@ -112,6 +112,14 @@ public final class SeedPoll {
     return seeds.stream().filter(seed -> seed.isIn(cluster)).map(seed -> seed.at).toList();
   }
 
+  /** Those that some seed has answered for, and that are not ruled out. */
+  public List<UUID> candidates() {
+    return clusters().stream()
+        .filter(map -> !verdict.rulesOut(map))
+        .map(ClusterMap::clusterId)
+        .toList();
+  }
+
   /** Whether a seed has answered for any cluster. */
   public boolean hasMapFrom(Endpoint address) {
     return seeds.stream().anyMatch(seed -> seed.at.equals(address) && seed.map != null);

@@ -225,6 +225,38 @@ class WrongClusterTest {
   }
 
   @Test
+  void norIfItsOwnSeedHasJustLostItsFolder() {
+    centre.found(3);
+    List<Machine> others = otherCluster("staging-");
+    Machine seed = centre.node(0);
+    List.of(seed, centre.node(1), centre.node(2)).forEach(Machine::kill);
+    seed.wipe();
+    seed.start();
+    Machine node = centre.build(1).getFirst();
+
+    node.start(
+        Stream.concat(others.stream(), Stream.of(seed)).map(Machine::control).toList(), List.of());
+    centre.runFor(20);
+
+    assertThat(others.getFirst().node.map().named(node.name)).as("in the other cluster").isNull();
+  }
+
+  @Test
+  void newNodesThatAreEachOthersSeedsAllJoin() {
+    centre.found(3);
+    List<Machine> more = centre.build(2);
+    Machine first = more.getFirst();
+    Machine second = more.getLast();
+
+    first.start(
+        List.of(centre.node(0).control(), centre.node(1).control(), second.control()), List.of());
+    second.start(List.of(centre.node(0).control(), first.control(), second.control()), List.of());
+    centre.runFor(20);
+
+    assertThat(more).allMatch(node -> node.started);
+  }
+
+  @Test
   void aDeadSeedThatTheClusterListsKeepsNoNewNodeOut() {
     centre.found(4);
     centre.node(0).kill();
