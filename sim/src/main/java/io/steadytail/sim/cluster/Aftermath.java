@@ -199,6 +199,7 @@ final class Aftermath {
 
   /** Half of the time, a node that keeps a copy of a lost partition misses the command. */
   private void stopAKeeper(List<SimNode> lost, Excuses granting) {
+    List<Integer> waiting = waitingForOperator().map(ShardStatus.Behind::partition).toList();
     for (SimNode node : cluster.members()) {
       boolean keeps =
           node.behind().stream()
@@ -209,7 +210,7 @@ final class Aftermath {
       if (keeps && !lost.contains(node) && world.random().nextBoolean()) {
         cluster.coverage().count("accept-loss: a keeper is down");
         node.crash();
-        remains.keySet().forEach(partition -> granting.doWithoutCopyOf(node, partition));
+        waiting.forEach(partition -> granting.doWithoutCopyOf(node, partition));
         world.newLoop().schedule(KEEPER_DOWN.toNanos(), node::start);
         return;
       }
