@@ -80,7 +80,7 @@ public final class RedisFront {
     this.loop = loop;
     this.operations = operations;
     admission = new Admission(loop, onFull);
-    pace = new InputPace(loop);
+    pace = new InputPace(clocks);
     pulse = new Pulse(clocks::bootNanos);
     var commands = new CommandTable();
     var health = new Health(loop, operations, maps);
