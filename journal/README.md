@@ -190,6 +190,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A decimal amount out of range hung the client, or failed other callers](bugs/bad-decimal.md)
 - [On a slow link, `getAll` asked for each value about three times](bugs/batch-floods-a-slow-link.md)
 - [With one link between nodes broken, a failed SET stopped its key's conditional writes](bugs/broken-link-holds-conditional-writes.md)
+- [A burst of new keys left a small index full for good](bugs/burst-takes-the-room-for-copies.md)
 - [A documented call of 0.3.0 stopped compiling, with no step in the changelog](bugs/callback-scan-broke-without-a-step.md)
 - [Closing the client, or busy virtual threads, left calls without an outcome](bugs/client-close-hangs.md)
 - [Cluster clients sent a command again, behind later ones of its key](bugs/clients-resend-out-of-order.md)
@@ -204,6 +205,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [After 64 starts with no catch-up, an intact disk counted as an old copy](bugs/crash-loop-looks-like-rollback.md)
 - [A node that died just after each start stopped purging](bugs/crash-loop-stops-purging.md)
 - [Overload ends in timeouts and uncertain writes, and retries keep it going](bugs/crowd-swamps-replicas.md)
+- [A test of a crowd failed on busy cores](bugs/crowd-test-depends-on-speed.md)
 - [The cursor of `changes` passed lines that nobody had got](bugs/cursor-passes-undelivered-lines.md)
 - [With one node cut from its peers, deletes of expired keys were refused](bugs/cut-node-and-expired-keys.md)
 - [A node that was cut off advertised every slot as its own](bugs/cut-off-node-claims-every-slot.md)
@@ -254,6 +256,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [After a start on a full disk, a restored folder went unnoticed](bugs/full-disk-leaves-origin-stale.md)
 - [A full disk stopped deletes and reads](bugs/full-disk-stops-deletes.md)
 - [A disk too full for large values dropped them all, and was called healthy](bugs/full-disk-unseen-with-large-values.md)
+- [Full disks refused `DELIFEQ`, `GETDEL` and a transaction's `DEL`](bugs/full-disks-refuse-a-conditional-delete.md)
 - [A full node ended the seal when a peer restarted](bugs/full-node-ends-seal-at-restart.md)
 - [A full node that was left out brought a failed write back](bugs/full-node-keeps-failed-write.md)
 - [A full node that missed deletes stayed full for good](bugs/full-node-misses-deletes.md)
@@ -288,6 +291,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Keys imported from a stalling Redis expired early](bugs/import-shortens-lives.md)
 - [After a refused `WATCH`, another borrower's transaction was dropped without an error](bugs/inherited-watch-answers-nil.md)
 - [ioredis's cluster mode loses the order of commands after a node restarts](bugs/ioredis-forgets-a-restarted-node.md)
+- [`Op.command` always drew the same member](bugs/java-command-is-never-random.md)
 - [The function of `Op.with` hung its call, or stalled the client](bugs/join-function-hangs-its-call.md)
 - [A killed switch left its source closed](bugs/killed-switch-leaves-the-source-closed.md)
 - [On a slow link, a failed write held its key's conditional writes for half a minute](bugs/lapse-waits-for-routine-repair.md)
@@ -324,6 +328,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A mirror that was started while a cluster was down exited](bugs/mirror-exits-if-a-cluster-is-down.md)
 - [A mirror opened its source after a promotion](bugs/mirror-opens-a-source-after-a-promotion.md)
 - [A new mirror waited behind a dead mirror's write](bugs/mirror-waits-behind-a-dead-mirrors-write.md)
+- [A mirror's writes waited for one that could not succeed](bugs/mirror-waits-for-one-stuck-write.md)
 - [A comment or a variable became part of the data folder's name](bugs/mistyped-data-folder.md)
 - [The recipe for money charged twice at a restart](bugs/money-recipe-charges-twice.md)
 - [A cluster that was moved by copying had no plain way out](bugs/moved-cluster-has-no-way-out.md)
@@ -357,7 +362,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A password from a pipe was taken for empty](bugs/password-from-a-pipe.md)
 - [A command saw a key that the one before it had given a past expiry](bugs/past-expiry-in-one-request.md)
 - [Plain writes with an expiry starved conditional writes of their key](bugs/plain-writes-starve-pins.md)
-- [A power cut makes a sound folder a copy, on ext4 without a journal (open)](bugs/power-cut-crosses-a-beat.md)
+- [A power cut made a sound folder a copy, on ext4 without a journal](bugs/power-cut-crosses-a-beat.md)
 - [A primary that was lost during a switch returned open](bugs/primary-lost-in-a-switch-returns-open.md)
 - [Prompt Redis clients were closed for memory that others held](bugs/prompt-clients-closed.md)
 - [With slow syncs, a lone conditional write outbid itself](bugs/proposers-duel.md)
@@ -423,6 +428,8 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`accept-loss` dropped a damaged disk's writes on the word of a snapshot](bugs/sift-trusts-a-snapshot.md)
 - [A sifted newcomer brought back deleted keys and failed writes](bugs/sifted-newcomer.md)
 - [A simulated cut outlasted the faults](bugs/simulated-cut-outlasts-faults.md)
+- [The simulator misjudged a stopped keeper, and a newcomer beside an open round](bugs/simulator-misjudges-a-keeper-and-a-newcomer.md)
+- [The simulator misjudged twelve of 16,000 seeds](bugs/simulator-misjudges-a-late-first-word.md)
 - [The simulator misjudged four runs with lost disks](bugs/simulator-misjudges-losses.md)
 - [Slow clients hold an idle node's recovery back](bugs/slow-clients-hold-recovery-back.md)
 - [A slow clock ended a named consumer's hold](bugs/slow-clock-ends-a-hold.md)

@@ -3,7 +3,7 @@
 The documents and journal of 0.4.0 held these, most as "not promised". Each was judged again for 0.5.0.
 "No fix" is shown by two histories that look the same to every node, of which the first must be served.
 A checker (a model) who wrote none of the arguments read them against the code. It found flaws in ten, which were then fixed, wholly or in part.
-A second one checked the arguments that came with those fixes, and left a verdict on each page. It showed three gaps in the simulator, which are under "Fixed in part".
+A second one checked the arguments that came with those fixes, and left a verdict on each page. It showed three gaps in the simulator, which were then closed.
 
 ## Fixed
 
@@ -29,6 +29,9 @@ A second one checked the arguments that came with those fixes, and left a verdic
 | A folder has a ledger but no `origin` | [It counts as a copy](bugs/ledger-without-origin.md) |
 | A conditional write applies twice across a loss | [It ends uncertain](bugs/repeat-across-a-loss.md) |
 | Two clocks that are fast in turn expire a value early | [A setting voids the proof](bugs/clocks-fast-in-turn.md) |
+| Stale seeds lead a new node into another cluster of its name | [Every seed must be accounted for](bugs/wrong-cluster.md#stale-seeds-beside-a-silent-cluster) |
+| A switch opens its source beside a promoted standby | [The standby orders the two](bugs/switch-misses-a-promotion.md) |
+| A watch passes across a loss | [It carries the loss's digest](bugs/watch-passes-across-a-loss.md) |
 | `import` misses concurrent writes in silence | [It fails](bugs/import-misses-writes.md) |
 
 ## Fixed in part
@@ -37,16 +40,14 @@ Each remainder is a [known issue](../docs/known-issues.md).
 
 | Caveat | What is left |
 |---|---|
-| [A backup written into the existing files](bugs/restores-in-place.md) | One from the last second before a crash, or one that skips `beat` and `origin`. A synced new file in every commit took 2.5 times as long in a script, and was not built. The second has a cure left to try |
-| [An accepted loss takes the role](bugs/loss-takes-the-role.md) | Disks that show neither a role nor a mirror. To close those too, every cluster would need `standby open` after such a loss. A copy from after a mirror's hold ran out has a cure left to try |
-| [Stale seeds lead a new node into another cluster of its name](bugs/wrong-cluster.md#stale-seeds-beside-a-silent-cluster) | The other cluster lists the addresses of the node's good seeds. A cure is left to try |
-| [A switch opens its source beside a promoted standby](bugs/switch-misses-a-promotion.md) | It stalls after its last look. [A cure is left to try](bugs/killed-switch-leaves-the-source-closed.md) |
+| [A backup written into the existing files](bugs/restores-in-place.md) | One from the last second before a crash, which leaves the same files as a crash and a `chmod`. A synced new file in every commit took 2.5 times as long in a script, and was not built. Also one that skips `beat` on a disk with no free byte |
+| [An accepted loss takes the role](bugs/loss-takes-the-role.md) | Disks that show neither a role nor a mirror. To close those too, every cluster would need `standby open` after such a loss. |
 
 ## Tried and undone
 
 | Caveat | Why it is still a [known issue](../docs/known-issues.md) |
 |---|---|
-| [An extended key is absent on a standby](bugs/extended-life-is-absent-on-a-standby.md) | Letting only the mirror end a life caused two outages. A cure is left to try |
+| [An extended key is absent on a standby](bugs/extended-life-is-absent-on-a-standby.md) | Letting only the mirror end a life caused two outages. A refusal alone was dropped on paper, since after a purge nothing shows when a life ended |
 
 ## Not a bug
 
