@@ -3,13 +3,16 @@ package io.steadytail.sim.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Expiry;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.feed.Mirrored;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.sim.cluster.Regions;
+import io.steadytail.testkit.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
 
 /** A mirror's write that keeps failing holds up no write that could succeed. */
 class StuckMirrorScenariosTest extends StandbyScene {
@@ -30,6 +33,29 @@ class StuckMirrorScenariosTest extends StandbyScene {
     assertThat(done(inWest.get(keys.get(149)))).as("behind no put").isEqualTo(Regions.ABSENT);
     regions.awaitCaughtUp(west);
     assertThat(done(inWest.get(keys.getLast()))).isEqualTo(1);
+  }
+
+  @RepeatedTest(1)
+  void butNotBehindDozensOfMegabytes() throws Exception {
+    foundWithAStandbyIndexOf(64 << 10);
+    markAndMirror();
+    List<String> keys = IntStream.range(0, 300).mapToObj(key -> "long".repeat(60) + key).toList();
+    keys.forEach(key -> done(inEast.put(key, 1)));
+    for (int key = 0; key < 60; key++) {
+      done(inEast.put("large".repeat(60) + key, 1, 1 << 20, Expiry.NEVER));
+    }
+    pass(5000);
+    assertThat(done(inWest.get(keys.getFirst()))).isEqualTo(1);
+
+    keys.forEach(key -> done(inEast.delete(key)));
+    pass(10_000);
+
+    KnownBug.expectFailure(
+        "its delete is copied",
+        () ->
+            assertThat(done(inWest.get(keys.getFirst())))
+                .as("its delete is copied")
+                .isEqualTo(Regions.ABSENT));
   }
 
   @Scenario
