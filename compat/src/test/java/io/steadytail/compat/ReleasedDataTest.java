@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Starts the folders that released versions left behind when all three nodes were killed: format 1
  * from 01d2cac (0.1.0), format 2 from fa83151, format 3 from b245f88, format 4 from 0.3.0, and
- * format 5 from 0.4.0, by {@code compat/keep-release}. Their maps fix their ports.
+ * format 5 from 0.4.0 and from 0.5.0, by {@code compat/keep-release}. Their maps fix their ports.
  */
 class ReleasedDataTest {
   private static final String MAY_GO_BACK = "any node can go back to the older release";
@@ -64,20 +65,23 @@ class ReleasedDataTest {
     try (var cluster = new TestCluster(dir)) {
       cluster.run("up").succeeded();
       cluster.awaitHealthy();
-      assertThat(cluster.run("status").succeeded()).contains("Consumer search");
-      Path cursor = dir.resolve("search.cursor");
-      assertThat(
-              cluster.run("changes", "--name", "search", "--cursor", cursor, "--once").succeeded())
-          .contains("\"delete\",\"key\":\"rider:50\"", "\"put\",\"key\":\"rider:199\"", "busy")
-          .doesNotContain("relist");
-      checkContents(port, 41);
-      checkCollections(port);
-
+      checkConsumerAndContents(cluster, port);
       cluster.run("down").succeeded();
       Files.move(cluster.folder(2).resolve("shard-0"), dir.resolve("lost"));
       cluster.startAllAndVouchForRestarts();
       checkContents(port, 41);
       checkCollections(port);
+    }
+  }
+
+  /** Its control files have two halves, and its partitions' saved states have more fields. */
+  @Test
+  void soDoesThatOfClusterVersion4() throws Exception {
+    unpack(Path.of("releases", "0.5.0.zip"));
+    try (var cluster = new TestCluster(dir)) {
+      cluster.run("up").succeeded();
+      cluster.awaitHealthy();
+      checkConsumerAndContents(cluster, 27680);
     }
   }
 
@@ -100,6 +104,16 @@ class ReleasedDataTest {
       cluster.run("restore", Path.of("releases", "0.3.0.backup").toAbsolutePath()).succeeded();
       checkContents(cluster.port, 41);
     }
+  }
+
+  private void checkConsumerAndContents(TestCluster cluster, int port) {
+    assertThat(cluster.run("status").succeeded()).contains("Consumer search");
+    Path cursor = dir.resolve("search.cursor");
+    assertThat(cluster.run("changes", "--name", "search", "--cursor", cursor, "--once").succeeded())
+        .contains("\"delete\",\"key\":\"rider:50\"", "\"put\",\"key\":\"rider:199\"", "busy")
+        .doesNotContain("relist");
+    checkContents(port, 41);
+    checkCollections(port);
   }
 
   private static void checkCollections(int port) {
@@ -142,7 +156,7 @@ class ReleasedDataTest {
       for (Path file :
           files
               .filter(Files::isRegularFile)
-              .filter(each -> !each.endsWith("origin") && !each.endsWith("ledger"))
+              .filter(each -> Stream.of("origin", "ledger", "beat").noneMatch(each::endsWith))
               .toList()) {
         Path copy = dir.resolve(file.toString());
         Files.createDirectories(copy.getParent());
