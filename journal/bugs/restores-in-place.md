@@ -85,6 +85,7 @@ Then the store opens behind that number, and counts as having lost keys, as afte
 | The beat that a start makes carries the old number | The node may be killed before its store has opened |
 | A store that is behind goes on from the beat's number | A beat that can't be renewed would otherwise condemn it at every start |
 | A copied `beat` gives no number, and `node adopt` deletes it | The tool may have read it after the logs |
+| Nor does one that is older than `origin` | An independent tester (a model) of this fix restored a backup under 0.4.0, adopted it there, and upgraded again. The beat that was left condemned every sound folder. `butNotOnceAReleaseThatIgnoresTheBeatHasAdoptedIt` shows it |
 
 **Tests.** `FileLedgerTest.aBackupThatSkipsTheMarksAndGetsNewTimesIsBehindTheBeat` and `DamageTest.filesFromBeforeTheHighWaterHaveLostKeysOnce` failed without the check.
 For the other direction, the engine's rig keeps the very latest number through every kill, power cut, failed sync and full disk, and `RandomFaultsTest` allows no lost keys there.

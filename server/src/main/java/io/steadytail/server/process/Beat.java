@@ -71,26 +71,30 @@ final class Beat {
     Replacement.put(draft, folder.resolve(FILE), Origin::sync);
   }
 
-  /**
-   * One from before the last {@link Origin} was judged, or left by a release that ignores it. A
-   * file with other contents is no beat, and so shows nothing.
-   */
+  /** A file with other contents is no beat, and so shows nothing. */
   static boolean isCopy(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     if (!Files.exists(file)) {
       return false;
     }
     FileTimes times = FileTimes.read(file);
-    return !fits(times)
-        && madeAtMillis(times) >= NANOSECONDS.toMillis(Origin.markedAtNanos(folder))
-        && TEXT.matcher(textOf(file)).matches();
+    return !fits(times) && isCurrent(times, folder) && TEXT.matcher(textOf(file)).matches();
+  }
+
+  /** One from before the last {@link Origin} was judged, or left by a release that ignores it. */
+  private static boolean isCurrent(FileTimes times, Path folder) throws IOException {
+    return madeAtMillis(times) >= NANOSECONDS.toMillis(Origin.markedAtNanos(folder));
   }
 
   /** A copied one has none: it may have been read after the store's files. */
   static Optional<HighWater.Mark> markIn(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     Matcher text = TEXT.matcher(textOf(file));
-    return text.matches() && text.group(1) != null && fits(FileTimes.read(file))
+    if (!text.matches() || text.group(1) == null) {
+      return Optional.empty();
+    }
+    FileTimes times = FileTimes.read(file);
+    return fits(times) && isCurrent(times, folder)
         ? Optional.of(
             new HighWater.Mark(
                 HexFormat.fromHexDigitsToLong(text.group(1)), Long.parseLong(text.group(2))))

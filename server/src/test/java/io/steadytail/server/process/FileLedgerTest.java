@@ -400,6 +400,18 @@ class FileLedgerTest {
     assertThat(countsAsLostAtTheSecondStart()).isTrue();
   }
 
+  @Test
+  void butNotOnceAReleaseThatIgnoresTheBeatHasAdoptedIt() throws Exception {
+    SimDisk.Snapshot backup = backUpARealStoreAndRunOn();
+    disk.rollBack(backup);
+    storeFilesToShard(backup);
+
+    Thread.sleep(20); // The files' clock has a coarse tick.
+    Origin.mark(shard);
+
+    assertThat(countsAsLostAtTheSecondStart()).isFalse();
+  }
+
   /** An open bug: see journal/bugs/restores-in-place.md. */
   @Test
   void andShouldBeNoticedThoughAFullDiskLeftTheBeatEmpty() throws Exception {
