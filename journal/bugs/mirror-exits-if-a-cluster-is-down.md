@@ -25,3 +25,6 @@ One that has never seen the source's gate looks first, and closes it unless it i
 **Tests.** `RoleChangeScenariosTest.soDoesOneThatStartedWhileOnlyOneNodeOfTheSourceWasLeft` and the one after it. `SeedPollTest` checks only that the doubt is told apart.
 
 **Cost.** Such a mirror needs a few more round trips to close the source. One that starts after the promotion still closes nothing, since a primary's gate names no source.
+
+**That fix closed too much.** An independent tester (a model) of it put a standby back to before it was one, while a mirror waited for the source. The mirror took the first role for a promotion, and closed the source.
+It now demands a later generation. `RoleChangeScenariosTest.norForAStandbyThatWasPutBackToBeforeItWasOne` shows it.

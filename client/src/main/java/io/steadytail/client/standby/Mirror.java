@@ -90,7 +90,9 @@ public final class Mirror {
         .thenApply(Survey::gate)
         .thenCompose(
             now ->
-                before.follows(source.id()) && now.role() == WriteGate.Role.PRIMARY
+                before.follows(source.id())
+                        && now.role() == WriteGate.Role.PRIMARY
+                        && now.generation() > before.generation()
                     ? endPromoted(now, new SourceRole(source, standby).closeIfLost(now, waited))
                     : start());
   }

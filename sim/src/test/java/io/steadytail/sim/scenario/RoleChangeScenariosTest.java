@@ -718,6 +718,22 @@ class RoleChangeScenariosTest extends StandbyScene {
     assertRefusesWrites(inEast);
   }
 
+  @Scenario
+  void norForAStandbyThatWasPutBackToBeforeItWasOne() {
+    List<SimNode> nodes = west.members();
+    Runnable putBack = copy(nodes.stream().flatMap(node -> node.disks().stream()));
+    markAndMirror().kill();
+    WriteGate before = survey(west).gate();
+    nodes.forEach(SimNode::crash);
+    putBack.run();
+    nodes.forEach(SimNode::start);
+    regions.world.await(() -> nodes.stream().allMatch(SimNode::isWhole));
+
+    startMirrorAfter(before, Duration.ofSeconds(5)).refusal();
+
+    done(inEast.put(KEY, 1));
+  }
+
   private Job startMirrorAfter(WriteGate before, Duration waited) {
     return regions.start(
         east, west, (from, to) -> new Mirror(from, to, regions.keep).startAfter(before, waited));
