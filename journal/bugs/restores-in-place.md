@@ -84,7 +84,7 @@ Then the store opens behind that number, and counts as having lost keys, as afte
 | The number comes from memory, after the commit mark's sync | The files could show a batch that is in the page cache only. A power cut would then leave a sound store behind its beat |
 | The beat that a start makes carries the old number | The node may be killed before its store has opened |
 | A store that is behind goes on from the beat's number | A beat that can't be renewed would otherwise condemn it at every start |
-| A copied `beat` gives no number, and `node adopt` deletes it | The tool may have read it after the logs |
+| A copied `beat` gives no number, and `node adopt --force` deletes it | The tool may have read it after the logs |
 | Nor does one that is older than `origin` | An independent tester (a model) of this fix restored a backup under 0.4.0, adopted it there, and upgraded again. The beat that was left condemned every sound folder. `butNotOnceAReleaseThatIgnoresTheBeatHasAdoptedIt` shows it |
 
 **Tests.** `FileLedgerTest.aBackupThatSkipsTheMarksAndGetsNewTimesIsBehindTheBeat` and `DamageTest.filesFromBeforeTheHighWaterHaveLostKeysOnce` failed without the check.
@@ -99,4 +99,14 @@ For the other direction, the engine's rig keeps the very latest number through e
   Both leave the same names, inodes, bytes, and times of creation and modification, and both touch the files. The first must start as sound, so no check at a start can refuse the second.
   Only a commit that makes a new inode would part them. That was measured above at 2.5 times a commit's latency, and was not built. Release 0.4.0 misses these backups too, and those of the whole last minute.
 - **A disk with no free byte** leaves `beat` empty, so a restore in place that skips it passes as before (`andShouldBeNoticedThoughAFullDiskLeftTheBeatEmpty`, expected to fail). An extended attribute could hold the number without a block on some file systems. That was not tried.
-- `node hand-over` opens no store, so it doesn't see that a folder which was restored so, and never started, is behind.
+
+## Two more ways past the beat
+
+**Found by** an independent tester (a model) of the third fix. With each, two restored nodes served old values for 20 of 20 keys, as they did before that fix.
+
+| Way | Fix | Test in `FileLedgerTest` |
+|---|---|---|
+| The backup left `beat` out, and the restore deleted it | The ledger says that there is a beat. A power cut can take its name too, but then leaves its draft | `aRestoreThatDeletesTheBeatIsNoticed` |
+| A folder was restored without `beat`, and then handed over. `node adopt` deleted the number | `node hand-over` and an adoption with its ticket pass the number on, so the first opening judges it | `aHandOverPassesOnHowFarTheLogHadCome` |
+
+**Cost.** Deleting a stopped node's `beat` by hand makes its folder a copy.

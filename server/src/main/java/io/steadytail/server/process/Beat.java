@@ -22,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It holds the store's {@link HighWater}, which shows a restore that skips this file.
  *
- * <p>Unlike {@link Origin} it needs no free block, and it may be missing.
+ * <p>Unlike {@link Origin} it needs no free block. Release 0.4.0 leaves none.
  */
 final class Beat {
   static final String FILE = "beat";
+  private static final String DRAFT = FILE + ".new";
 
   /** So that no write, and no plain copy, gives it the right time by chance. */
   private static final long OFFSET_MILLIS = DAYS.toMillis(1);
@@ -43,7 +44,7 @@ final class Beat {
 
   /** It blocks. */
   static void renew(Path folder, HighWater.@Nullable Mark mark) throws IOException {
-    Path draft = folder.resolve(FILE + ".new");
+    Path draft = folder.resolve(DRAFT);
     Files.deleteIfExists(draft);
     long millis = modifiedMillisFor(FileTimes.read(Files.createFile(draft)));
     String reached =
@@ -86,15 +87,23 @@ final class Beat {
     return madeAtMillis(times) >= NANOSECONDS.toMillis(Origin.markedAtNanos(folder));
   }
 
+  /** A power cut can take its name, but then leaves the draft of the next. */
+  static boolean isMissing(Path folder) {
+    return Files.notExists(folder.resolve(FILE)) && Files.notExists(folder.resolve(DRAFT));
+  }
+
   /** A copied one has none: it may have been read after the store's files. */
   static Optional<HighWater.Mark> markIn(Path folder) throws IOException {
-    Path file = folder.resolve(FILE);
-    Matcher text = TEXT.matcher(textOf(file));
-    if (!text.matches() || text.group(1) == null) {
-      return Optional.empty();
-    }
-    FileTimes times = FileTimes.read(file);
-    return fits(times) && isCurrent(times, folder)
+    Optional<FileTimes> times = FileTimes.of(folder.resolve(FILE));
+    return times.isPresent() && fits(times.get()) && isCurrent(times.get(), folder)
+        ? markCopiedTo(folder)
+        : Optional.empty();
+  }
+
+  /** For the copy of a store that had stopped for good. */
+  static Optional<HighWater.Mark> markCopiedTo(Path folder) {
+    Matcher text = TEXT.matcher(textOf(folder.resolve(FILE)));
+    return text.matches() && text.group(1) != null
         ? Optional.of(
             new HighWater.Mark(
                 HexFormat.fromHexDigitsToLong(text.group(1)), Long.parseLong(text.group(2))))

@@ -34,6 +34,7 @@ final class FileLedger {
   private static final Pattern STORE_FILE = Pattern.compile("manifest-[ab]|(?:log|run)-[0-9]+");
   private static final String WRITTEN = "written ";
   private static final String LINK_TOUCHED = "touched " + OWNER_LINK;
+  private static final String HAS_BEAT = "has " + Beat.FILE;
 
   /** A dense store has tens of thousands of files, which take turns. */
   private static final int LINES_PER_UPDATE = 1000;
@@ -60,6 +61,7 @@ final class FileLedger {
     Map<String, FileTimes> files = ledger.storeFiles(ListedFiles.in(folder));
     // A power cut can set a time back too, and a change of owner then looks like the tool's touch.
     return ledger.isAnyReplaced(files)
+        || (ledger.noted(HAS_BEAT).isPresent() && Beat.isMissing(folder))
         || ledger.linkDiffers(OWNER_LINK, FileTimes::createdMillis)
         || (ledger.isAnySetBack(files) && !ledger.linkDiffers(LINK_TOUCHED, FileTimes::touched));
   }
@@ -97,6 +99,9 @@ final class FileLedger {
               found.put(OWNER_LINK, times.createdMillis());
               found.put(LINK_TOUCHED, times.touched());
             });
+    if (!Beat.isMissing(folder)) {
+      found.put(HAS_BEAT, 1L);
+    }
     found.entrySet().removeIf(line -> line.getValue().equals(noted.get(line.getKey())));
     if (found.isEmpty()) {
       return;

@@ -1,5 +1,6 @@
 package io.steadytail.server.process;
 
+import io.steadytail.engine.log.HighWater;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +51,9 @@ public final class FolderMove {
             folder + " is itself a copy, which may be old. Let its node catch up first");
       }
       for (Path shard : shardsOf(folder)) {
+        Optional<HighWater.Mark> reached = Beat.markIn(shard);
         Origin.mark(shard);
+        Beat.renew(shard, reached.orElse(null));
       }
       HandOverMark mark = contentsOf(folder);
       mark.write(folder.resolve(MARK));
@@ -93,10 +96,12 @@ public final class FolderMove {
       boolean isKnownCurrent = ticket != null || (isMarked && !isCopy(folder));
       for (Path shard : shardsOf(folder)) {
         FileLedger.discard(shard);
-        Files.deleteIfExists(shard.resolve(Beat.FILE));
         if (isKnownCurrent) {
           Origin.mark(shard);
+          // Only an opening can tell whether the log has come that far.
+          Beat.renew(shard, Beat.markCopiedTo(shard).orElse(null));
         } else {
+          Files.deleteIfExists(shard.resolve(Beat.FILE));
           Origin.markAsForced(shard);
         }
       }

@@ -36,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a starting node makes of a folder whose files were put back, with no sign in its origin. */
 class FileLedgerTest {
@@ -425,6 +427,43 @@ class FileLedgerTest {
 
     boolean isLost = countsAsLostAtTheSecondStart();
     KnownBug.expectFailure("noticed", () -> assertThat(isLost).as("noticed").isTrue());
+  }
+
+  @Test
+  void aRestoreThatDeletesTheBeatIsNoticed() throws Exception {
+    SimDisk.Snapshot backup = backUpARealStoreAndRunOn();
+    disk.rollBack(backup);
+    storeFilesToShard(backup);
+
+    Files.delete(shard.resolve(Beat.FILE));
+
+    assertThat(countsAsLostAtTheSecondStart()).isTrue();
+  }
+
+  @Test
+  void butNotAPowerCutThatLeavesOnlyItsDraft() throws Exception {
+    backUpARealStoreAndRunOn();
+
+    Files.move(shard.resolve(Beat.FILE), shard.resolve(Beat.FILE + ".new"));
+
+    assertThat(countsAsLostAtTheSecondStart()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHandOverPassesOnHowFarTheLogHadCome(boolean isRestored) throws Exception {
+    SimDisk.Snapshot backup = backUpARealStoreAndRunOn();
+    if (isRestored) {
+      disk.rollBack(backup);
+      storeFilesToShard(backup);
+    }
+    folder.close();
+    Path node = dir.resolve("node");
+    Files.writeString(Files.createDirectories(node.resolve("control")).resolve("node"), "a map");
+
+    FolderMove.adopt(node, FolderMove.handOver(node), true);
+
+    assertThat(countsAsLostAtTheSecondStart()).isEqualTo(isRestored);
   }
 
   @Test
