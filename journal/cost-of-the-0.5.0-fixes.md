@@ -27,3 +27,14 @@ The same runs were repeated at d0b0acb7, after the fixes to reservations and ove
 | Clients' CPU for an operation, µs | 75.7, 70.8, 73.4 | 74.3, 78.9, 68.4 |
 
 Again no request failed, and no answer was wrong.
+
+And at 7f627ed7, which has nearly all of the release, with a `beat` that is synced each second. In the runs that are starred, the host withheld 6 to 13 cores, and the trial missed its objective.
+
+| In the three runs | 0.4.0 | 7f627ed7 |
+|---|---|---|
+| Read p99 of the worst window, ms | 1.87, 2.38, 98.3\* | 29.4\*, 1.90, 27.8\* |
+| Write p99, ms | 5.82, 7.97, 123\* | 60.2\*, 5.82, 53.3\* |
+| Servers' CPU for an operation, µs | 62.1, 64.9, 68.6\* | 66.1\*, 63.5, 67.1\* |
+| Clients' CPU for an operation, µs | 67.9, 70.6, 76.9\* | 74.2\*, 69.1, 75.6\* |
+
+No request failed, and no answer was wrong. The new code had only one undisturbed run, which shows no cost.

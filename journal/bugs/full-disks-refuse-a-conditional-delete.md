@@ -12,4 +12,6 @@
 
 **Test.** `FullDiskScenariosTest.fullDisksTakeAConditionalDelete`, with a break in `sim/teeth`.
 
-**Cost.** Each such delete leaves a record of about 130 bytes on a full disk until it is purged. It never takes the room that plain deletes and cleaning need.
+**Cost.** Each such delete leaves a record of about 130 bytes on a full disk until it is purged. Those share an allowance with the tombstones of keys that are not stored.
+An independent tester (a model) of this fix used it up with 1,400 to 6,100 conditional deletes. Both kinds were then refused, while reads and plain deletes of stored keys went on.
+The fix was kept, since the old code was worse: with two full disks it left 4,200 such deletes uncertain, and 600 of 600 of their keys unreadable after a restart.
