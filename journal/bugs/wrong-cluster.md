@@ -58,6 +58,9 @@ That seed's node D seemed never to listen. It did, but the fault "removal of a l
 
 **Fix.** A node that is in no cluster says which one its own seeds lead to, and is accounted for only if that is the same one. Never accounting for it would keep out new nodes that are each other's seeds.
 
-**Tests.** `norIfItsOwnSeedHasJustLostItsFolder`, and `newNodesThatAreEachOthersSeedsAllJoin` for the other direction.
+**A first version** went by the seeds that gave a map. An independent tester (a model) showed that it kept out a new node and one that knew only it, and still believed a wiped seed that had a stale seed too.
+So a node also passes on where its empty seeds lead, and leads nowhere while a silent seed could be in another cluster.
+
+**Tests.** `norIfItsOwnSeedHasJustLostItsFolder`, and the three after it.
 
 **Cost.** A new node waits, and logs why, while one of its seeds is an empty node that has reached no cluster, or is an empty node of 0.4.0.

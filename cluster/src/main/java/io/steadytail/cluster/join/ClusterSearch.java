@@ -10,8 +10,11 @@ import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,10 +75,30 @@ final class ClusterSearch implements SeedPoll.Verdict {
     return cluster.equals(found);
   }
 
-  /** The cluster that it has found, or else the only one that it may yet find. */
+  /**
+   * The cluster that it has found. Or else the only one that its seeds are in or lead to, unless a
+   * silent seed could be in another.
+   */
   @Nullable UUID leadsTo() {
-    List<UUID> candidates = poll == null ? List.of() : poll.candidates();
-    return found == null && candidates.size() == 1 ? candidates.getFirst() : found;
+    SeedPoll asked = poll;
+    if (found != null || asked == null) {
+      return found;
+    }
+    List<ClusterMap> maps = asked.candidates();
+    Set<UUID> heardOf = new HashSet<>();
+    maps.forEach(map -> heardOf.add(map.clusterId()));
+    for (Endpoint seed : seeds) {
+      if (asked.hasMapFrom(seed) || isSelf(seed)) {
+        continue;
+      }
+      Control.Description said = described.get(seed);
+      if (said != null) {
+        Optional.ofNullable(clusterOf(said)).ifPresent(heardOf::add);
+      } else if (maps.stream().noneMatch(map -> lists(map, seed))) {
+        return null;
+      }
+    }
+    return heardOf.size() == 1 ? heardOf.iterator().next() : null;
   }
 
   /** Those that have answered for the cluster. None until it is found. */
@@ -151,12 +174,21 @@ final class ClusterSearch implements SeedPoll.Verdict {
       return true;
     }
     Control.Description said = described.get(seed);
-    if (said == null) {
-      return !seed.address().equals(self.address())
-          && map.members().values().stream().map(Member::address).noneMatch(seed.address()::equals);
-    }
-    // One that is in no cluster may be a member of another, on a new disk.
-    return !said.self().address().equals(self.address())
-        && !map.clusterId().equals(said.clusterId() == null ? said.leadsTo() : said.clusterId());
+    return !isSelf(seed)
+        && (said == null ? !lists(map, seed) : !map.clusterId().equals(clusterOf(said)));
+  }
+
+  /** One that is in no cluster may be a member of any, on a new disk. */
+  private static @Nullable UUID clusterOf(Control.Description said) {
+    return said.clusterId() == null ? said.leadsTo() : said.clusterId();
+  }
+
+  private boolean isSelf(Endpoint seed) {
+    Control.Description said = described.get(seed);
+    return self.address().equals(said == null ? seed.address() : said.self().address());
+  }
+
+  private static boolean lists(ClusterMap map, Endpoint seed) {
+    return map.members().values().stream().map(Member::address).anyMatch(seed.address()::equals);
   }
 }

@@ -56,8 +56,8 @@ public sealed interface Control extends Message {
    * @param admitted whether it has passed its own checks, and runs as a member
    * @param led whether it has lately heard from a leader
    * @param partitions how many its settings give a new cluster
-   * @param leadsTo while it is in no cluster, the only one that its seeds have answered for.
-   *     Release 0.4.0 gives none
+   * @param leadsTo while it is in no cluster, the only one that its seeds can be in. Release 0.4.0
+   *     gives none
    */
   record Description(
       Member self,

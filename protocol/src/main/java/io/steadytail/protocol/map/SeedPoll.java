@@ -113,11 +113,8 @@ public final class SeedPoll {
   }
 
   /** Those that some seed has answered for, and that are not ruled out. */
-  public List<UUID> candidates() {
-    return clusters().stream()
-        .filter(map -> !verdict.rulesOut(map))
-        .map(ClusterMap::clusterId)
-        .toList();
+  public List<ClusterMap> candidates() {
+    return clusters().stream().filter(map -> !verdict.rulesOut(map)).toList();
   }
 
   /** Whether a seed has answered for any cluster. */
@@ -156,10 +153,7 @@ public final class SeedPoll {
 
   private void decide(boolean allHeard) {
     List<ClusterMap> ranked =
-        clusters().stream()
-            .filter(map -> !verdict.rulesOut(map))
-            .sorted(Comparator.comparingLong(map -> -support(map)))
-            .toList();
+        candidates().stream().sorted(Comparator.comparingLong(map -> -support(map))).toList();
     long best = ranked.isEmpty() ? 0 : support(ranked.getFirst());
     long second = ranked.size() < 2 ? 0 : support(ranked.get(1));
     boolean leads =

@@ -242,6 +242,40 @@ class WrongClusterTest {
   }
 
   @Test
+  void norIfThatSeedHasAStaleSeedToo() {
+    centre.found(3);
+    List<Machine> others = otherCluster("staging-");
+    Machine seed = centre.node(0);
+    List.of(seed, centre.node(1), centre.node(2)).forEach(Machine::kill);
+    seed.wipe();
+    seed.start(
+        List.of(centre.node(1).control(), centre.node(2).control(), others.getFirst().control()),
+        List.of());
+    Machine node = centre.build(1).getFirst();
+
+    node.start(
+        Stream.concat(others.stream(), Stream.of(seed)).map(Machine::control).toList(), List.of());
+    centre.runFor(20);
+
+    assertThat(others.getFirst().node.map().named(node.name)).as("in the other cluster").isNull();
+  }
+
+  @Test
+  void aNewNodeAndOneThatKnowsOnlyItBothJoin() {
+    centre.found(3);
+    List<Machine> more = centre.build(2);
+    Machine first = more.getFirst();
+    Machine second = more.getLast();
+
+    first.start(
+        List.of(centre.node(0).control(), centre.node(1).control(), second.control()), List.of());
+    second.start(List.of(first.control(), second.control()), List.of());
+    centre.runFor(30);
+
+    assertThat(more).allMatch(node -> node.started);
+  }
+
+  @Test
   void newNodesThatAreEachOthersSeedsAllJoin() {
     centre.found(3);
     List<Machine> more = centre.build(2);
