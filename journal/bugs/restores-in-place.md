@@ -85,7 +85,7 @@ Then the store opens behind that number, and counts as having lost keys, as afte
 | The beat that a start makes carries the old number | The node may be killed before its store has opened |
 | A store that is behind goes on from the beat's number | A beat that can't be renewed would otherwise condemn it at every start |
 | A copied `beat` gives no number, and `node adopt --force` deletes it | The tool may have read it after the logs |
-| Nor does one that is older than `origin` | An independent tester (a model) of this fix restored a backup under 0.4.0, adopted it there, and upgraded again. The beat that was left condemned every sound folder. `butNotOnceAReleaseThatIgnoresTheBeatHasAdoptedIt` shows it |
+| Nor does one that is older than an `origin` of 0.4.0 | An independent tester (a model) of this fix restored a backup under 0.4.0, adopted it there, and upgraded again. The beat that was left condemned every sound folder. `butNotOnceAReleaseThatIgnoresTheBeatHasAdoptedIt` shows it. Going by any later `origin` was tried first. A second tester then killed a start between its `origin` and its `beat`, and a restore passed. So `origin` now says that its node keeps a beat |
 
 **Tests.** `FileLedgerTest.aBackupThatSkipsTheMarksAndGetsNewTimesIsBehindTheBeat` and `DamageTest.filesFromBeforeTheHighWaterHaveLostKeysOnce` failed without the check.
 For the other direction, the engine's rig keeps the very latest number through every kill, power cut, failed sync and full disk, and `RandomFaultsTest` allows no lost keys there.
@@ -97,8 +97,8 @@ For the other direction, the engine's rig keeps the very latest number through e
 - **The last second before a crash** (`andSoShouldOneThatLeavesTheLinkAlone`, expected to fail). The number doesn't help, since the last beat is older than the backup.
   Take two histories. In one, the node is killed at the moment of the backup, and `tar --atime-preserve` or `chmod` then touches its files. In the other, it commits more, is killed before its next beat, and the backup is written in place with its times.
   Both leave the same names, inodes, bytes, and times of creation and modification, and both touch the files. The first must start as sound, so no check at a start can refuse the second.
-  Only a commit that makes a new inode would part them. That was measured above at 2.5 times a commit's latency, and was not built. Release 0.4.0 misses these backups too, and those of the whole last minute.
-- **A disk with no free byte** leaves `beat` empty, so a restore in place that skips it passes as before (`andShouldBeNoticedThoughAFullDiskLeftTheBeatEmpty`, expected to fail). An extended attribute could hold the number without a block on some file systems. That was not tried.
+  Only a commit that changes the folder, by a new inode or a rename, would part them. A new inode was measured above at 2.5 times a commit's latency, and was not built. Release 0.4.0 misses these backups too, and those of the whole last minute.
+- **A disk with no free byte** leaves `beat` empty, so a restore in place that skips it passes as before (`andShouldBeNoticedThoughAFullDiskLeftTheBeatEmpty`, expected to fail). An extended attribute, a file's name or a sparse file's length could hold the number without a block. None was tried.
 
 ## Two more ways past the beat
 

@@ -95,7 +95,9 @@ final class Beat {
   /** A copied one has none: it may have been read after the store's files. */
   static Optional<HighWater.Mark> markIn(Path folder) throws IOException {
     Optional<FileTimes> times = FileTimes.of(folder.resolve(FILE));
-    return times.isPresent() && fits(times.get()) && isCurrent(times.get(), folder)
+    return times.isPresent()
+            && fits(times.get())
+            && (Origin.keepsBeat(folder) || isCurrent(times.get(), folder))
         ? markCopiedTo(folder)
         : Optional.empty();
   }

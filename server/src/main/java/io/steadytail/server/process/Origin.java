@@ -32,6 +32,7 @@ final class Origin {
 
   private static final int FIRST_FORMAT_WITH_ORIGIN = 4;
   private static final String FORCED = "adopted by force\n";
+  private static final String KEEPS_BEAT = "keeps a beat\n";
 
   private Origin() {}
 
@@ -64,6 +65,11 @@ final class Origin {
     return Files.exists(folder.resolve(FILE))
         ? says(folder, FORCED) && !isCopy(folder) && !isRestored(folder)
         : formatOf(folder) >= FIRST_FORMAT_WITH_ORIGIN && !isCopy(folder) && isRestored(folder);
+  }
+
+  /** False if release 0.4.0 has marked the folder last, which leaves any {@link Beat} as it was. */
+  static boolean keepsBeat(Path folder) throws IOException {
+    return says(folder, KEEPS_BEAT);
   }
 
   /** Zero if it is not marked. */
@@ -99,8 +105,10 @@ final class Origin {
     // Java gives the time of change where there is none of creation, so that is held still.
     FileTime fixed = FileTime.from(changed.truncatedTo(ChronoUnit.SECONDS));
     Files.setLastModifiedTime(Files.createFile(draft), fixed);
+    // Release 0.4.0 looks for this line at the end.
     String upgraded = formatOf(folder) >= FIRST_FORMAT_WITH_LEDGER ? UPGRADED : "";
-    Files.setLastModifiedTime(Files.writeString(draft, creationOf(draft) + note + upgraded), fixed);
+    Files.setLastModifiedTime(
+        Files.writeString(draft, creationOf(draft) + note + KEEPS_BEAT + upgraded), fixed);
     sync(draft);
     // A folder that loses it counts as a copy.
     Replacement.putWithoutGap(draft, file, Origin::sync);

@@ -410,8 +410,24 @@ class FileLedgerTest {
 
     Thread.sleep(20); // The files' clock has a coarse tick.
     Origin.mark(shard);
+    Path origin = shard.resolve(Origin.FILE);
+    FileTime marked = Files.getLastModifiedTime(origin);
+    Files.setLastModifiedTime(
+        Files.write(origin, Files.readAllLines(origin).subList(0, 1)), marked);
 
     assertThat(countsAsLostAtTheSecondStart()).isFalse();
+  }
+
+  @Test
+  void butStillIfAStartIsKilledBetweenItsOriginAndItsBeat() throws Exception {
+    SimDisk.Snapshot backup = backUpARealStoreAndRunOn();
+    disk.rollBack(backup);
+    storeFilesToShard(backup);
+
+    Thread.sleep(20);
+    Origin.mark(shard);
+
+    assertThat(countsAsLostAtTheSecondStart()).isTrue();
   }
 
   /** An open bug: see journal/bugs/restores-in-place.md. */
