@@ -40,3 +40,6 @@ The idea: a standby refuses to say "absent" of a key whose life ended after the 
 - A partition could keep the latest expiry that it has swept, and refuse every "absent" while the mirror is behind that. This gives no wrong answer. But where keys expire all the time, it refuses nearly every read of an absent key.
 
 What might work is that mark, with a sweep that stays behind the mirror's time unless room is short. Each partition would need to be told that time, and to save and hand on the mark. That is a change of the protocol and of the saved state.
+
+**Checked** by an independent tester (a model) who did not write it. The reasons against a refusal are sound. The first outage predates [the mirror's line for deletes](mirror-waits-for-one-stuck-write.md), so the undone fix might now cause only the second.
+Serving the value until the mirror deletes it was not tried either. It would end a life late on a standby.

@@ -20,3 +20,5 @@ The opener could first raise a mark there, which fails after a promotion. A `pro
 That now orders [a switch that gives up](switch-misses-a-promotion.md#one-that-stalled-after-its-last-look). It was dropped for a killed one, on paper, since an order is not enough there.
 The operator knows that the switch is dead, sees the source closed, and promotes. If a mirror has opened the source in between, and removed its mark, both take writes though no command ran beside the promotion.
 If the mark stayed, every later promotion would need `--force`, and that would mean nothing. With two standbys, a mirror that opened one would likewise race the operator's promotion of the other.
+
+**Checked** by an independent tester (a model) who did not write it. The race is real. But the mark need not burden every later promotion: it could last only until the switch is run again, or the source is opened. That was not tried.

@@ -61,3 +61,5 @@ A shard whose files were adopted on an operator's word also takes the gate of th
 
 **What no store can tell.** Take two histories that are the same until whole folders are copied. In one, a standby is then set up and promoted. In the other, none ever is. In both, the originals are lost and the copies are adopted.
 The nodes start from the same bytes, and know no address of the standby, so they must do the same in both. Only the operator knows which it was. Copies from after a hold that ended under 0.4.0 are like those, since that release kept no trace.
+
+**Checked** by an independent tester (a model) who did not write it. The argument for what is left is sound, as far as the disks go. A setting outside the folder could say that a cluster has a standby. That is an option, and was not built.
