@@ -109,4 +109,9 @@ For the other direction, the engine's rig keeps the very latest number through e
 | The backup left `beat` out, and the restore deleted it | The ledger says that there is a beat. A power cut can take its name too, but then leaves its draft | `aRestoreThatDeletesTheBeatIsNoticed` |
 | A folder was restored without `beat`, and then handed over. `node adopt` deleted the number | `node hand-over` and an adoption with its ticket pass the number on, so the first opening judges it | `aHandOverPassesOnHowFarTheLogHadCome` |
 
-**Cost.** Deleting a stopped node's `beat` by hand makes its folder a copy.
+**A first version** made `beat` anew in `node hand-over`. An independent tester (a model) showed that, without times of creation, a copy from the next two seconds then passed for the original, and `node adopt` refused it. The beat is now left as it is.
+
+**Cost.** Deleting a stopped node's `beat` by hand makes its folder a copy. Without times of creation, so does a `chown` between `node adopt` and the first start.
+
+**Left.** A restore that deletes the ledger too, and keeps an `origin` from the last minute, still passes (`andSoShouldOneThatDeletesTheLedgerToo`, expected to fail).
+`origin` could vouch for the beat, but it is made first, so a sound folder whose first start was killed between the two would count as a copy. That was not tried.

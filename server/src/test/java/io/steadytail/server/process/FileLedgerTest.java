@@ -402,8 +402,9 @@ class FileLedgerTest {
     assertThat(countsAsLostAtTheSecondStart()).isTrue();
   }
 
-  @Test
-  void butNotOnceAReleaseThatIgnoresTheBeatHasAdoptedIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotOnceAReleaseThatIgnoresTheBeatHasAdoptedIt(boolean isThenMoved) throws Exception {
     SimDisk.Snapshot backup = backUpARealStoreAndRunOn();
     disk.rollBack(backup);
     storeFilesToShard(backup);
@@ -414,6 +415,10 @@ class FileLedgerTest {
     FileTime marked = Files.getLastModifiedTime(origin);
     Files.setLastModifiedTime(
         Files.write(origin, Files.readAllLines(origin).subList(0, 1)), marked);
+    if (isThenMoved) {
+      Path node = stopAsAMember();
+      FolderMove.adopt(node, FolderMove.handOver(node), true);
+    }
 
     assertThat(countsAsLostAtTheSecondStart()).isFalse();
   }
@@ -456,8 +461,22 @@ class FileLedgerTest {
     assertThat(countsAsLostAtTheSecondStart()).isTrue();
   }
 
+  /** An open bug: see journal/bugs/restores-in-place.md. */
   @Test
-  void butNotAPowerCutThatLeavesOnlyItsDraft() throws Exception {
+  void andSoShouldOneThatDeletesTheLedgerToo() throws Exception {
+    SimDisk.Snapshot backup = backUpARealStoreAndRunOn();
+    disk.rollBack(backup);
+    storeFilesToShard(backup);
+
+    Files.delete(shard.resolve(Beat.FILE));
+    Files.delete(shard.resolve(FileLedger.FILE));
+
+    boolean isLost = countsAsLostAtTheSecondStart();
+    KnownBug.expectFailure("noticed", () -> assertThat(isLost).as("noticed").isTrue());
+  }
+
+  @Test
+  void aPowerCutThatLeavesOnlyTheBeatsDraftIsNoRestore() throws Exception {
     backUpARealStoreAndRunOn();
 
     Files.move(shard.resolve(Beat.FILE), shard.resolve(Beat.FILE + ".new"));
@@ -473,11 +492,14 @@ class FileLedgerTest {
       disk.rollBack(backup);
       storeFilesToShard(backup);
     }
-    folder.close();
-    Path node = dir.resolve("node");
-    Files.writeString(Files.createDirectories(node.resolve("control")).resolve("node"), "a map");
+    Path node = stopAsAMember();
 
-    FolderMove.adopt(node, FolderMove.handOver(node), true);
+    String beat = Files.readString(shard.resolve(Beat.FILE));
+    Thread.sleep(20);
+
+    String ticket = FolderMove.handOver(node);
+    assertThat(shard.resolve(Beat.FILE)).as("a new one would pass for its copy").hasContent(beat);
+    FolderMove.adopt(node, ticket, true);
 
     assertThat(countsAsLostAtTheSecondStart()).isEqualTo(isRestored);
   }
@@ -669,6 +691,13 @@ class FileLedgerTest {
       disk.killProcess();
       return backup;
     }
+  }
+
+  private Path stopAsAMember() throws IOException {
+    folder.close();
+    Path node = dir.resolve("node");
+    Files.writeString(Files.createDirectories(node.resolve("control")).resolve("node"), "a map");
+    return node;
   }
 
   /** The first start ends before its store has opened. */
