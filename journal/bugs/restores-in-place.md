@@ -115,3 +115,6 @@ For the other direction, the engine's rig keeps the very latest number through e
 
 **Left.** A restore that deletes the ledger too, and keeps an `origin` from the last minute, still passes (`andSoShouldOneThatDeletesTheLedgerToo`, expected to fail).
 `origin` could vouch for the beat, but it is made first, so a sound folder whose first start was killed between the two would count as a copy. That was not tried.
+
+**Also left, and brought by these fixes.** A folder is upgraded, restored and adopted under 0.4.0, and upgraded again. If that start is killed in the 10 ms between its `origin` and its `beat`, the old number counts again, and the sound folder is taken for damaged.
+An independent tester (a model) showed it twice, and `norShouldItBeIfTheNextStartEndsBeforeItsBeat` is expected to fail. The bug that it replaces lost writes, so the fix stays. Deleting such a beat at the start, as `node hand-over` does, was not tried.

@@ -64,3 +64,5 @@ So a node also passes on where its empty seeds lead, and leads nowhere while a s
 **Tests.** `norIfItsOwnSeedHasJustLostItsFolder`, and the three after it.
 
 **Cost.** A new node waits, and logs why, while one of its seeds is an empty node that has reached no cluster, or is an empty node of 0.4.0.
+So it also waits for a new seed that itself waits for one that never started, as a second tester showed.
+That tester still led a node astray, with two members wiped, the third paused, and a stale seed at one of the wiped. No seed that answered was then in its own cluster, which is the limit above.

@@ -405,16 +405,7 @@ class FileLedgerTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void butNotOnceAReleaseThatIgnoresTheBeatHasAdoptedIt(boolean isThenMoved) throws Exception {
-    SimDisk.Snapshot backup = backUpARealStoreAndRunOn();
-    disk.rollBack(backup);
-    storeFilesToShard(backup);
-
-    Thread.sleep(20); // The files' clock has a coarse tick.
-    Origin.mark(shard);
-    Path origin = shard.resolve(Origin.FILE);
-    FileTime marked = Files.getLastModifiedTime(origin);
-    Files.setLastModifiedTime(
-        Files.write(origin, Files.readAllLines(origin).subList(0, 1)), marked);
+    restoreAndAdoptAsTheLastRelease();
     if (isThenMoved) {
       Path node = stopAsAMember();
       FolderMove.adopt(node, FolderMove.handOver(node), true);
@@ -423,8 +414,20 @@ class FileLedgerTest {
     assertThat(countsAsLostAtTheSecondStart()).isFalse();
   }
 
+  /** An open bug: see journal/bugs/restores-in-place.md. */
   @Test
-  void butStillIfAStartIsKilledBetweenItsOriginAndItsBeat() throws Exception {
+  void norShouldItBeIfTheNextStartEndsBeforeItsBeat() throws Exception {
+    restoreAndAdoptAsTheLastRelease();
+    Path obstacle = Files.createDirectories(shard.resolve(Beat.FILE + ".new/obstacle"));
+    assertThat(folder.provenance().isCopy()).isFalse();
+    Files.delete(obstacle);
+
+    boolean isLost = countsAsLostAtTheSecondStart();
+    KnownBug.expectFailure("condemned", () -> assertThat(isLost).as("condemned").isFalse());
+  }
+
+  @Test
+  void aRestoreIsNoticedThoughAStartIsKilledBetweenItsOriginAndItsBeat() throws Exception {
     SimDisk.Snapshot backup = backUpARealStoreAndRunOn();
     disk.rollBack(backup);
     storeFilesToShard(backup);
@@ -691,6 +694,19 @@ class FileLedgerTest {
       disk.killProcess();
       return backup;
     }
+  }
+
+  private void restoreAndAdoptAsTheLastRelease() throws Exception {
+    SimDisk.Snapshot backup = backUpARealStoreAndRunOn();
+    disk.rollBack(backup);
+    storeFilesToShard(backup);
+
+    Thread.sleep(20); // The files' clock has a coarse tick.
+    Origin.mark(shard);
+    Path origin = shard.resolve(Origin.FILE);
+    FileTime marked = Files.getLastModifiedTime(origin);
+    Files.setLastModifiedTime(
+        Files.write(origin, Files.readAllLines(origin).subList(0, 1)), marked);
   }
 
   private Path stopAsAMember() throws IOException {
