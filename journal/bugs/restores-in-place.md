@@ -109,7 +109,9 @@ For the other direction, the engine's rig keeps the very latest number through e
 | The backup left `beat` out, and the restore deleted it | The ledger says that there is a beat. A power cut can take its name too, but then leaves its draft | `aRestoreThatDeletesTheBeatIsNoticed` |
 | A folder was restored without `beat`, and then handed over. `node adopt` deleted the number | `node hand-over` and an adoption with its ticket pass the number on, so the first opening judges it | `aHandOverPassesOnHowFarTheLogHadCome` |
 
-**A first version** made `beat` anew in `node hand-over`. An independent tester (a model) showed that, without times of creation, a copy from the next two seconds then passed for the original, and `node adopt` refused it. The beat is now left as it is.
+**An outage that this brought.** `node hand-over` makes `beat` anew. An independent tester (a model) showed that, without times of creation, a copy from the next two seconds then passes for the original, and `node adopt` refuses it unless it is forced.
+Leaving the beat as it was cured that, and was undone: the next tester restored a folder between two hand-overs, and lost 20 of 20 writes (`aRestoreBetweenTwoHandOversIsNoticed`).
+`aPromptCopyOfAHandOverShouldShowWithoutTimesOfCreation` is expected to fail.
 
 **Cost.** Deleting a stopped node's `beat` by hand makes its folder a copy. Without times of creation, so does a `chown` between `node adopt` and the first start.
 
@@ -117,4 +119,4 @@ For the other direction, the engine's rig keeps the very latest number through e
 `origin` could vouch for the beat, but it is made first, so a sound folder whose first start was killed between the two would count as a copy. That was not tried.
 
 **Also left, and brought by these fixes.** A folder is upgraded, restored and adopted under 0.4.0, and upgraded again. If that start is killed in the 10 ms between its `origin` and its `beat`, the old number counts again, and the sound folder is taken for damaged.
-An independent tester (a model) showed it twice, and `norShouldItBeIfTheNextStartEndsBeforeItsBeat` is expected to fail. The bug that it replaces lost writes, so the fix stays. Deleting such a beat at the start, as `node hand-over` does, was not tried.
+An independent tester (a model) showed it twice, and `norShouldItBeIfTheNextStartEndsBeforeItsBeat` is expected to fail. The bug that it replaces lost writes, so the fix stays. Deleting such a beat before the start makes its `origin` was not tried.

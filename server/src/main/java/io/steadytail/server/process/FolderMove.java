@@ -1,5 +1,6 @@
 package io.steadytail.server.process;
 
+import io.steadytail.engine.log.HighWater;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,11 +51,9 @@ public final class FolderMove {
             folder + " is itself a copy, which may be old. Let its node catch up first");
       }
       for (Path shard : shardsOf(folder)) {
-        if (!Origin.keepsBeat(shard) && Beat.markIn(shard).isEmpty()) {
-          // A new origin would make it count again.
-          Files.deleteIfExists(shard.resolve(Beat.FILE));
-        }
+        Optional<HighWater.Mark> reached = Beat.markIn(shard);
         Origin.mark(shard);
+        Beat.renew(shard, reached.orElse(null));
       }
       HandOverMark mark = contentsOf(folder);
       mark.write(folder.resolve(MARK));

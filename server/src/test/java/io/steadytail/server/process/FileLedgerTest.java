@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.steadytail.core.Item;
@@ -497,14 +498,35 @@ class FileLedgerTest {
     }
     Path node = stopAsAMember();
 
-    String beat = Files.readString(shard.resolve(Beat.FILE));
-    Thread.sleep(20);
-
-    String ticket = FolderMove.handOver(node);
-    assertThat(shard.resolve(Beat.FILE)).as("a new one would pass for its copy").hasContent(beat);
-    FolderMove.adopt(node, ticket, true);
+    FolderMove.adopt(node, FolderMove.handOver(node), true);
 
     assertThat(countsAsLostAtTheSecondStart()).isEqualTo(isRestored);
+  }
+
+  @Test
+  void aRestoreBetweenTwoHandOversIsNoticed() throws Exception {
+    backUpARealStoreAndRunOn();
+    Path backup = backUp(Beat.FILE);
+    Path node = stopAsAMember();
+    letTheClockTick();
+    FolderMove.handOver(node);
+
+    writeInPlace(backup);
+
+    assertThatThrownBy(() -> FolderMove.handOver(node)).hasMessageContaining("is itself a copy");
+  }
+
+  /** An open bug: see journal/bugs/restores-in-place.md. */
+  @Test
+  void aPromptCopyOfAHandOverShouldShowWithoutTimesOfCreation() throws Exception {
+    backUpARealStoreAndRunOn();
+    FolderMove.handOver(stopAsAMember());
+    FileTimes beat = FileTimes.read(shard.resolve(Beat.FILE));
+
+    var copy = new FileTimes(beat.modified(), beat.modified(), beat.touched() + 1_000_000);
+
+    boolean passes = Beat.fits(copy);
+    KnownBug.expectFailure("the original", () -> assertThat(passes).as("the original").isFalse());
   }
 
   @Test
