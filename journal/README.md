@@ -51,6 +51,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [What the code assumes of others](assumptions.md)
 - [The independent check of 0.4.0](independent-check-0.4.0.md)
 - [Fault tests, old formats and the archive of 0.4.0](release-check.md)
+- [Checking 0.5.0 before its release](checks-of-0.5.0.md)
 - [Seeds and breaks before 0.4.0](sweeps-of-0.4.0.md)
 - [What testers and quiet runs found in the speed work of 0.4.0](checks-of-the-speed-work.md)
 
