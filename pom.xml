@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.steadytail</groupId>
   <artifactId>steadytail</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A quorum-replicated LSM key-value store whose reads stay fast.</description>
 
@@ -17,6 +17,7 @@
     <module>transport</module>
     <module>client</module>
     <module>bundle</module>
+    <module>standby</module>
     <module>replica</module>
     <module>cluster</module>
     <module>redis</module>
@@ -83,6 +84,11 @@
       <dependency>
         <groupId>io.steadytail</groupId>
         <artifactId>steadytail-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.steadytail</groupId>
+        <artifactId>steadytail-standby</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -224,6 +230,12 @@
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.5.4</version>
+          <configuration>
+            <!-- Tests check answers, so the servers that they start need not be warm. -->
+            <environmentVariables>
+              <STEADYTAIL_REHEARSAL>0s</STEADYTAIL_REHEARSAL>
+            </environmentVariables>
+          </configuration>
           <executions>
             <execution>
               <goals>
@@ -251,6 +263,12 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
+        <configuration>
+          <!-- Tests check answers, so the servers that they start need not be warm. -->
+          <environmentVariables>
+            <STEADYTAIL_REHEARSAL>0s</STEADYTAIL_REHEARSAL>
+          </environmentVariables>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

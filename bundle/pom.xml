@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.steadytail</groupId>
     <artifactId>steadytail</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>steadytail-client-bundle</artifactId>
   <description>The Java client with a Netty and a Protobuf of its own, so that an application may use any others.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.steadytail</groupId>
     <artifactId>steadytail</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>steadytail-cli</artifactId>
   <description>The steadytail command.</description>
@@ -17,6 +17,10 @@
     <dependency>
       <groupId>io.steadytail</groupId>
       <artifactId>steadytail-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.steadytail</groupId>
+      <artifactId>steadytail-standby</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -39,7 +43,6 @@
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
       <version>1.6.8</version>
-      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>io.steadytail</groupId>

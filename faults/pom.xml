@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.steadytail</groupId>
     <artifactId>steadytail</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>steadytail-faults</artifactId>
   <description>Checks real processes under faults, from the outside. Not shipped.</description>

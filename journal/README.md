@@ -18,6 +18,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Two sets of members for one partition](rival-members.md)
 - [A node that can't store](sick-node.md)
 - [Reads while one node restarts and another can't store](proxy-vote.md)
+- [Requests that can't help](futile-requests.md)
 - [A disk that can't store](full-disk.md)
 - [One state machine for a replica](replica-state-machine.md)
 - [One check for every item that a replica takes](one-way-in.md)
@@ -25,6 +26,8 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Purging through broken links, starts, rebuilds and moves](purging-through-faults.md)
 - [Proving that a value's time has come](proven-time.md)
 - [Old copies: snapshots, restores and moved folders](old-copies.md)
+- [One rule for restored files](restored-files.md)
+- [A cluster starts closed after a loss](closed-after-a-loss.md)
 - [What an accepted loss covers, and how losses are ordered](scope-of-a-loss.md)
 - [Going on with a disk that may be a snapshot](accepting-a-snapshot.md)
 - [A snapshot of an idle disk](idle-snapshots.md)
@@ -33,12 +36,16 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 
 ## Conditional writes
 
-- [Conditional writes on the replicas](conditional-writes.md)
+- [The chain's home and second](chain-home.md), [its storage](chain-storage.md), [its lost entries](chain-lost-entries.md) and [its model](chain-model.md)
+- [An independent try of the chain](chain-tried.md)
+- [An independent try of pages, transactions and messages](pages-transactions-tried.md)
+- [Conditional writes on the replicas](conditional-writes.md), which chains replace
 - [What a conditional request carries, and what comes back](conditional-requests.md)
 - [Where conditional writes keep their records](hidden-records.md)
 - [Answers in receipts](answers-in-receipts.md)
 - [Quicker rounds](quick-rounds.md)
-- [Hashes, sets and sorted sets as one value](collections.md)
+- [Transactions on one slot](transactions.md)
+- [Hashes, sets and sorted sets as one value](collections.md), [in pages](pages.md), and [with millions of members](large-collections.md)
 - [Lua scripts inside the round, in a child process](scripts.md)
 
 ## Checking
@@ -46,12 +53,18 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [What the simulator found](simulator-findings.md)
 - [Breaking the rules on purpose](simulator-teeth.md)
 - [The independent check](independent-check.md)
+- [Checking histories over several keys](check-across-keys.md)
+- [Overlapping the stages of CI](overlapping-ci.md)
+- [Two upgrade tests that judged the machine](steady-checks.md)
+- [Transitions mark a state unsaved](unsaved-state.md)
+- [Unfinished work for 0.6.0](unfinished.md)
 - [What testers and seeds found in the cures of 0.4.0](checks-of-the-cures.md)
 - [Reading the cleaner, the planner and the scheduler for faults](safety-review.md)
 - [What the code assumes of others](assumptions.md)
 - [The independent check of 0.4.0](independent-check-0.4.0.md)
 - [Fault tests, old formats and the archive of 0.4.0](release-check.md)
 - [Checking 0.5.0 before its release](checks-of-0.5.0.md)
+- [Checking 0.6.0 before its release](checks-of-0.6.0.md)
 - [Seeds and breaks before 0.4.0](sweeps-of-0.4.0.md)
 - [What testers and quiet runs found in the speed work of 0.4.0](checks-of-the-speed-work.md)
 
@@ -92,20 +105,28 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [The scheduler: feedback, a learned device model, or a fixed throttle](scheduler.md)
 - [Does each control earn its place?](controls.md)
 - [When to refuse](overload.md)
+- [One rule for overload: keep in progress what was just served](served-rate-window.md)
+- [A stall's backlog at the Redis port](redis-admission.md)
 - [Routine repair without listing](routine-repair.md)
 - [A returning replica and its peers' disks](returning-replica.md)
+- [A return under the seal, and healing without an operator](returning-and-healing.md)
 - [The tail while a replica is away](replica-away.md)
 - [Replacing a node while the disks are nearly full of clients' reads](replacing-a-node.md)
 - [When the cache is no help](cold-cache.md)
 - [Rebuilding a disk of small values](small-values.md)
 - [Backup as a quorum scan](backup.md)
 - [The change feed](change-feed.md)
+- [Publish and subscribe](pubsub.md)
 - [Backups on the feed](backups-on-the-feed.md)
 - [A standby cluster](standby.md)
+- [Live migration from Redis](live-migration.md)
 - [What holds a rebuild back](rebuild-limits.md)
 - [Rebuilding in a convoy](convoy.md)
 - [Making copies cheap](cheap-copying.md)
 - [Pacing copies by idle time](copy-pace.md)
+- [Several fetches for each round trip](fetch-window.md)
+- [Pacing copies by the delay that they add](added-delay.md)
+- [Holding each background read to the disk's limit](read-limit.md)
 - [Repair by digests](repair-digests.md)
 - [Skipping rounds of repair on equal sums](repair-sums.md)
 - [Replicas that rest](resting-replicas.md)
@@ -142,6 +163,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Which node a cluster client is sent to](slots-on-holders.md)
 - [A crowd of Redis cluster clients](redis-crowd.md)
 - [The Redis ports' slow reads](redis-tail.md)
+- [The Redis crowd's generator, and a shard's turn](redis-generator.md)
 
 ## Measurements
 
@@ -155,13 +177,18 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Sixty machines with dense clients](fleet-dense.md)
 - [A crowd on sixty machines](fleet-crowd.md)
 - [Every run behind the figures of 0.4.0](figures-of-0.4.0.md)
+- [Every run behind the figures of 0.6.0](figures-of-0.6.0.md)
 - [Sixty machines through a lost zone and an upgrade](fleet-zones.md)
+- [Where the time goes at full size](where-the-time-goes.md)
+- [Where the time goes on one quiet machine](where-the-time-goes-on-one-machine.md)
+- [Thirty machines with the new rule for overload](fleet-thirty.md)
 - [Past figures of the fleet](fleet-past-figures.md)
 - [Past figures](past-figures.md)
 - [Giving Cassandra its best chance](cassandra-tuning.md)
 - [Our engine against RocksDB](rocksdb.md)
 - [Valkey as a rival](valkey.md)
 - [Cold code, starved compilers and the heap](cold-code.md)
+- [Rehearsing before a server is ready](rehearsal.md)
 - [The collector and the Redis port's tail](collector.md)
 - [Giving a busy loop its core](hot-loops.md)
 - [Where a node's microseconds go](hot-path.md)
@@ -170,6 +197,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Why planned changes fail requests](planned-changes.md)
 - [Verdicts on the ways to lose a write or answer wrongly](verdicts-on-the-caveats.md)
 - [Verdicts on the tests that were loosened](loosened-tests.md)
+- [Clusters below the oldest version](clusters-below-the-oldest-version.md)
 
 ## Bugs
 
@@ -177,6 +205,12 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 
 - [Abandoned scrapes of the HTTP port piled up](bugs/abandoned-scrapes-pile-up.md)
 - [A write from a closed connection undid a later one](bugs/abandoned-write.md)
+- [Clones of a Java client shared their ids](bugs/cloned-clients-share-ids.md)
+- [A write that changed nothing was undone by a failed one](bugs/no-op-write-undone.md)
+- [A seal in escrow was taken for a plain one](bugs/escrow-taken-for-a-plain-seal.md)
+- [`accept-loss` warned of a loss that `status` denied](bugs/accept-loss-warns-of-no-loss.md)
+- [`status` named the wrong hot key](bugs/status-names-the-wrong-hot-key.md)
+- [A password's file kept its byte-order mark](bugs/password-file-keeps-its-mark.md)
 - [`accept-loss` succeeded before the nodes that needed it had joined (narrowed)](bugs/accept-loss-before-newcomers.md)
 - [`accept-loss` dropped conditional writes that a disk still held](bugs/accept-loss-drops-conditional-writes.md)
 - [`accept-loss --yes` reported success though a node had not heard](bugs/accept-loss-hides-a-missed-order.md)
@@ -232,7 +266,8 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A full heap or a stack overflow in the application wedged the Java client](bugs/errors-wedge-the-java-client.md)
 - [The example found no driver behind 50 busy ones](bugs/example-misses-free-drivers.md)
 - [One expired collection stopped the mirror](bugs/expired-collection-stops-the-mirror.md)
-- [A key whose life was extended is absent from a standby (open)](bugs/extended-life-is-absent-on-a-standby.md)
+- [A key whose life was extended was absent from a standby](bugs/extended-life-is-absent-on-a-standby.md)
+- [A replica that missed a switch ended a life that the new primary had extended](bugs/unaware-replica-ends-an-extended-life.md)
 - [A chain that threw `WrongValueException` was applied in part](bugs/failed-chain-is-applied.md)
 - [A failed SET undid a later conditional write](bugs/failed-set-undoes-conditional.md)
 - [A switch that gave up could end the mirror](bugs/failed-switch-ends-the-mirror.md)
@@ -287,9 +322,11 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`import` reported success without one primary's keys](bugs/import-misses-a-primary.md)
 - [`import` missed the keys of a slot that was being moved](bugs/import-misses-open-slot.md)
 - [`import` was silent about writes to its source](bugs/import-misses-writes.md)
+- [A replaced follower undid later writes, and a killed one held up the next](bugs/replaced-follower.md)
 - [`import` from a replica that lagged reported success](bugs/import-reads-lagging-replica.md)
 - [An import left out a small sorted set as too large](bugs/import-rejects-trimmed-collections.md)
 - [Keys imported from a stalling Redis expired early](bugs/import-shortens-lives.md)
+- [`import` took unknown for safe, and let one problem hide another](bugs/import-takes-unknown-for-safe.md)
 - [After a refused `WATCH`, another borrower's transaction was dropped without an error](bugs/inherited-watch-answers-nil.md)
 - [ioredis's cluster mode loses the order of commands after a node restarts](bugs/ioredis-forgets-a-restarted-node.md)
 - [`Op.command` always drew the same member](bugs/java-command-is-never-random.md)
@@ -389,6 +426,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A removed node with the last copy would not start, and advised emptying its folder](bugs/removed-node-will-not-start.md)
 - [Two removed nodes that start again or thaw serve old values](bugs/removed-pair-serves-again.md)
 - [A key returned that only a removed node had purged](bugs/removed-partners-purge.md)
+- [A snapshot restarted through the seal of a removed node](bugs/removed-seal-serves-a-snapshot.md)
 - [A power cut during a rename could lose a control file](bugs/rename-loses-both-names.md)
 - [A conditional write could apply twice across a loss](bugs/repeat-across-a-loss.md)
 - [`EXISTS k k` counted as two keys](bugs/repeated-key-in-a-script.md)
@@ -431,6 +469,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A simulated cut outlasted the faults](bugs/simulated-cut-outlasts-faults.md)
 - [The simulator misjudged a stopped keeper, and a newcomer beside an open round](bugs/simulator-misjudges-a-keeper-and-a-newcomer.md)
 - [The simulator misjudged twelve of 16,000 seeds](bugs/simulator-misjudges-a-late-first-word.md)
+- [The simulator misjudged a lost transaction, and two waits for an operator](bugs/simulator-misjudges-a-transaction-and-two-waits.md)
 - [The simulator misjudged four runs with lost disks](bugs/simulator-misjudges-losses.md)
 - [Slow clients hold an idle node's recovery back](bugs/slow-clients-hold-recovery-back.md)
 - [A slow clock ended a named consumer's hold](bugs/slow-clock-ends-a-hold.md)
@@ -483,5 +522,6 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A conditional write took effect on the old cluster after a switch](bugs/write-lands-on-the-old-cluster-after-a-switch.md)
 - [A user with the right to write could write to a standby](bugs/writer-uses-a-mirrors-term.md)
 - [After a spell of slow disks, every write was refused for 3 s more](bugs/writes-refused-after-disks-heal.md)
+- [A starting node refused writes for a standstill from before its port opened](bugs/standstill-before-the-port.md)
 - [A node took one word for which cluster it is in](bugs/wrong-cluster.md)
 - [A zone's restart gets about 1% of writes refused](bugs/zone-restart-refuses-writes.md)

@@ -27,6 +27,8 @@ Both are at 1323357f, among 65,000 seeds from 61,000,000. Neither gave a wrong a
 - **61209521 `--membership`.** After losses beyond the fault model and old control folders, two members hold the operator's order and still wait. The copy that they must take in is on a removed node that runs on. The operator repeated `accept-loss` 18 times.
 - **61302935 with both options.** A was wiped and got an old control folder, and 100 ms later the simulator took B's log too. The partition rightly waits for an operator. Probably the simulator took A for whole because that folder named no partitions. If so, `status` may do the same.
 
+Later, at ab0c4742, no seed failed among 20,000 in each of the four modes, from 62,000,000, 62,100,000 (`--conditional`), 62,200,000 (`--membership`) and 62,300,000 (both).
+
 ## Leads, from reading
 
 - A split between the confirmation and the commit of a disk number or a zone. A joint majority of both maps would cover it.

@@ -1,5 +1,7 @@
 # Cold code, starved compilers and the heap
 
+[A rehearsal](rehearsal.md) has replaced the rule under "Readiness".
+
 The collector, the priorities and the limit on a loop that copies [have since changed](hot-loops.md).
 
 This follows [the JVM](jvm.md) and [the tail while a replica is away](replica-away.md), and replaces their heap sizes and compiler priorities.

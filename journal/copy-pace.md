@@ -1,6 +1,6 @@
 # Pacing copies by idle time
 
-The collector, the priorities and the limit on a loop that copies [have since changed](hot-loops.md).
+The collector, the priorities and the limit on a loop that copies [have since changed](hot-loops.md). [Pacing by added delay](added-delay.md) replaces the rules on slow windows and busy loops.
 
 ## The problem
 

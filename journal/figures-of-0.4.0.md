@@ -1,6 +1,6 @@
 # The runs behind 0.4.0's figures
 
-Every run made for [Performance](../docs/performance.md), with [these commands](../docs/reference/benchmark-commands.md). Each section had a 32-core AMD EPYC VM of its own. No run that ended had a wrong answer.
+Every run made for that release's page on performance, with the commands in its `docs/reference/benchmark-commands.md`. [The chart](charts/lost-0.4.0.svg) is of `lost`. Each section had a 32-core AMD EPYC VM of its own. No run that ended had a wrong answer.
 
 Windows are read p99/p999 in ms. `!` counts failed requests, and `*` marks a stall of the noise probe. CPU is µs an operation, server + client. Steal is the seconds of CPU that the host withheld during the windows.
 

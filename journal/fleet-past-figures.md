@@ -56,3 +56,53 @@ A hundred machines ran ten nodes each of 556ba86, with a small heap, the serial 
 | The power is cut on every machine, and all but one are started | After 44 s, 1,980 of 2,048 partitions were whole. The other 68 [wait](../docs/reference/troubleshooting.md#when-nodes-are-silent-or-the-map-is-in-trouble) for the missing nodes |
 | `node remove` of that machine's ten nodes | Healthy after 7 s |
 | The clients | No request failed from about a minute after the cut. No answer was wrong, and every key read back right |
+
+## Sixty machines, with release 0.4.0
+
+Sixty nodes were offered 1,000,000 reads and 200,000 writes a second for 21 minutes, through a rolling upgrade, the loss of a zone and a rebuild.
+**No answer was wrong, but 0.29% of the operations failed.**
+
+The machines were shared AMD EPYC VMs with 4 cores. **Their speeds vary,** fourfold between machines and from minute to minute, and their network is a slow tunnel.
+Each figure is from one run, at commit 56234b2b. [Running the benchmarks](../docs/internals/benchmarks.md#on-many-machines) has the commands, and [the journal](fleet-zones.md) the details.
+
+### The set-up
+
+The nodes spanned three zones. Each had one shard, a 2 GiB cache, 6 GB of data, and caps of 60 MiB/s, 10,000 IOPS and 1 Gbit/s.
+There were 120 million Zipf keys of 1 KiB. Sixty more machines each ran a load generator with four Java clients.
+
+Three generators' machines were lost, one of them during the load. The figures are from the other 57, which afterwards read all their 114 million keys back right.
+
+### Results
+
+Times are in ms, over 10-second windows, with all generators' histograms merged. A failed read counts as infinitely slow.
+
+| Phase | Windows | Median read p50 | Median read p99 | Worst read p99 | Failed |
+|---|---|---|---|---|---|
+| A bare echo, just before | 3 | 16 | 166 | 169 | |
+| Calm, before and after the upgrade | 5 | 19 | 99 | 130 | 1,502 |
+| Rolling upgrade, zone by zone, from an earlier build of 0.4.0 | 64 | 19 | 103 | 268 | 78,475 |
+| A zone is down for 114 s | 11 | 22 | 541 | Infinite | 1,255,784 |
+| It returns | 20 | 19 | 172 | Infinite | 2,294,162 |
+| A wiped node is rebuilt | 26 | 19 | 193 | 606 | 509,172 |
+
+Both aims are **missed**: that no request fails, and that p99 stays within 1.25 times the echo's. It did so in 97 of 126 windows.
+The echo is an unsteady yardstick: afterwards, at 60% of the load, its p99 was 74.
+
+Most failures were of three kinds:
+
+- **While a zone is away, a slow node can't be avoided.** Two survivors' hosts withheld 0.8 and 1.6 cores, and requests for their keys were refused until the zone had caught up.
+- **Each zone's restart failed about 25,000 writes,** mostly within ten seconds. [The likely cause](bugs/zone-restart-refuses-writes.md) is fixed, but the run has not been repeated.
+- **A client that is short of CPU refuses calls.** One generator, whose host withheld two cores, had 99% of the rebuild's failures.
+
+| Step | Time |
+|---|---|
+| An upgraded zone has all its copies again | 38 to 58 s |
+| The lost zone has them | 183 s |
+| A restarted zone is healthy, which waits up to three minutes for its caches | About 195 s |
+| The wiped node is healthy | 367 s, the last 107 under the read-back instead of the load |
+
+An idle node used 0.05 cores, and sent 37 kB a second in 380 packets. Each held 102 or 103 partitions.
+
+### The objective
+
+These machines can't test the objective of 5 ms at p99. The echo had 17 ms at only 480 ops/s. At 8,800 it had 18, and the store 16.

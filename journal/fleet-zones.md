@@ -17,7 +17,7 @@ The plan:
 
 ## The answer is no
 
-[The manual](../docs/fleet.md) has the table. The nodes went from 0ef7a3ad to 56234b2b, and from cluster version 2 to 3. The clients were 56234b2b throughout. There was one run, and nothing that it found has been fixed.
+[The past figures](fleet-past-figures.md#sixty-machines-with-release-040) have the table. The nodes went from 0ef7a3ad to 56234b2b, and from cluster version 2 to 3. The clients were 56234b2b throughout. There was one run, and nothing that it found has been fixed.
 
 Of 1,437,663,751 operations, 2,405,505 reads and 1,733,590 writes failed. With the warm-up, 26,239 writes were uncertain. No answer was wrong.
 

@@ -53,6 +53,8 @@ to hedge to, which is when it matters. ZGC had no allocation stall, and took abo
 
 ## No rehearsal
 
+Servers [now rehearse](rehearsal.md).
+
 The rehearsal (commit 449d5ec, `-Dsteadytail.rehearsalSeconds=6`) loads a throwaway three-node cluster inside the process
 before the real node starts. It uses real sockets and files, since code compiled against stand-ins would be discarded at
 the first real request.

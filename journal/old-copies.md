@@ -31,6 +31,8 @@ With three members in use, the third's cursor shows a rollback. Only while one i
 
 ## Restores, without a clock
 
+*[One rule for restored files](restored-files.md) replaces the ledger, and the renewal of `origin` each minute.*
+
 The review proposed to delete `RestoredFiles` outright. That would have missed what it was built for: a backup from since the last start, put back by `rsync`, which leaves `origin` alone.
 
 | Option | Verdict |

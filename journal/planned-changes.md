@@ -78,4 +78,4 @@ It had 12 cores, shared them with a build and some tests for most of the time, a
 No answer was wrong. The six come from a reservation that a seal stranded, but the record does not show whose it was.
 One way is known: a coordinator ends before it has released a third proposal, as that of a stopping node may. `norOneWhoseCoordinatorEndsJustAfterItsPutIsSaved` is expected to fail.
 
-A busy key's write may also wait for its client's earlier request, and each of the two for the round before its own. So it needs up to four rounds where a quiet key's needs one. `StallsTest.aBusyKeyIsServedWhereverAQuietOneIs` is expected to fail.
+A busy key's write may also wait for its client's earlier request, and each of the two for the round before its own. So it needs up to four rounds where a quiet key's needs one. `StallsTest.aBusyKeyIsServedWhereverAQuietOneIs` failed for that reason, and passes with [chains](chain-home.md).

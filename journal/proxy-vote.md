@@ -54,7 +54,7 @@ A block-level clone of C, taken after the farewell and started while C still run
 
 ## What it costs
 
-Such a stop takes a second longer, and the keys' writes fail for that second too. B is whole 3 s later. A read by proxy takes two round trips.
+Such a stop takes a second longer, and the keys' writes fail for that second too. B is whole 3 s later. A read by proxy took two round trips, until clients [remembered the proxy](futile-requests.md).
 A crash of B leaves no proxy, and a restart of A or C ends it. A key whose write reached C alone after B's last pull waits for B.
 
 ## Evidence

@@ -6,8 +6,39 @@ The machine had 32 cores, and other work kept its load average mostly between 15
 
 ## Every set, once
 
-At 56234b2b, with the new seed 40417 and the default lengths, 17 of 24 sets held, in 25,959,043 operations and 278 faults. [The table](../docs/internals/fault-tests.md#results) has each set.
+At 56234b2b, with the new seed 40417 and the default lengths, 17 of 24 sets held, in 25,959,043 operations and 278 faults. The table has each set.
 No write was lost, and no read or event of the feed was wrong. The seven failures had five causes.
+
+With `SEED=40417 faults/all DIR SET` at 56234b2b:
+
+| Set | Operations | Conditional writes among them | Faults | Longest wait for `healthy` | Result |
+|---|---|---|---|---|---|
+| `clocks` | 1,200,665 | 48,605 | 8 | 61 s | Held |
+| `contention` | 1,036,483 | 41,252 | 12 | 86 s | Held |
+| `crashes` | 999,653 | 30,400 | 11 | 88 s | **Failed.** 24 requests failed in a planned restart |
+| `disks` | 724,748 | 32,031 | 13 | 67 s | Held |
+| `leases` | 1,225,939 | 67,181 | 29 | 51 s | Held |
+| `lifecycle` | 2,156,820 | 69,707 | 3 | 284 s | **Failed.** 1,119 requests failed in planned changes |
+| `members` | 2,234,920 | 84,429 | 19 | 220 s | Held |
+| `network` | 920,860 | 33,640 | 19 | 66 s | Held |
+| `pair` | 497,245 | 7,876 | 1 | 42 s | Held |
+| `power` | 675,864 | 71,064 | 31 | 41 s | Held |
+| `pressure` | 1,854,584 | 16,651 | 6 | 44 s | **Failed.** The test could not remove its disk cap, and expected an expiry too soon |
+| `rolling` | 2,189,470 | 81,493 | 10 | 84 s | **Failed.** 911 requests failed in the upgrade, and more of the older clients'. The test also expected an expiry too soon |
+| `rotation` | 768,129 | 27,852 | 6 | 133 s | **Failed.** Two requests failed in the rotation, one by a fault of the test |
+| `sick` | 666,540 | 22,164 | 8 | 75 s | Held |
+| `stops` | 799,810 | 29,177 | 5 | 185 s | Held |
+| `tls` | 153,236 | 8,945 | 2 | 113 s | **Failed.** The test did not run the `accept-loss` that the guarantees ask for |
+| `traffic` | 3,524,734 | 97,642 | 39 | 45 s | **Failed.** The test expected an expiry too soon |
+| `twins` | 1,336,664 | 82,855 | 16 | 46 s | Held |
+| `upgrade-1` | 708,081 | 31,634 | 10 | 104 s | Held |
+| `upgrade-2` | 691,205 | 23,024 | 10 | 151 s | Held |
+| `upgrade-3` | 781,609 | 27,058 | 10 | 144 s | Held |
+| `upgrade-4` | 811,784 | 27,057 | 10 | 120 s | Held |
+| All | 25,959,043 | 961,737 | 278 | | |
+
+Operations include those that failed. `upgrade-N` stops the store, and starts from the release with data format N. In `purge`, the files were down to 45 MB within 8 minutes,
+with no tombstone. In `syncs`, none of 2,000 writes was acknowledged before two nodes had synced it.
 
 ### Four were the tests'
 

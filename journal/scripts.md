@@ -46,6 +46,18 @@ Of `unit/scripting` in 9.1.0, in its `EVAL` form, 87 passed, 41 failed and 27 we
 Of the failures, 23 use lists, streams, other missing commands, or keys that are several or undeclared. 16 need `CONFIG SET`, `ACL` or a field of `INFO`. Two pass the 250 ms.
 One of the 23 also passes 8,001 arguments to `redis.call`, and we take at most about 8,000.
 
+## Figures of release 0.4.0
+
+Three nodes and `valkey-benchmark` shared eight cores of an EPYC VM and a busy disk, in one run. The scripts read a number and wrote it back, or called `HINCRBY`.
+
+| Case | Plain command | Script |
+|---|---|---|
+| Read a small value, one caller, median | 0.2 ms | 0.9 ms |
+| Count in a small value, one caller, median | 3.7 ms | 5.4 ms |
+| Count in a hash of 880 KB, one caller, median | 21 ms | 40 ms |
+| Count in random keys, 150 callers | 5,600 a second | 3,600 a second |
+| Count in one key, 300 callers through three nodes | 16,600 a second, p99 34 ms | 10,600 a second, p99 44 ms |
+
 ## Next
 
 A script that nearly always writes could skip its trial, as `INCR` skips its read. Its text travels with every call, and could go by digest. A large value crosses a pipe four times, which doubles the time for 880 KB.

@@ -1,5 +1,7 @@
 # The backlog that a stall leaves
 
+The forecasts on this page are replaced by [the window of what was served](served-rate-window.md).
+
 ## The problem
 
 After two replicas stalled for 400 ms at half load, 829 of the next 2,400 writes were [refused](too-late.md). We blamed the forecast, which took the backlog for a standing queue.

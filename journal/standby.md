@@ -59,6 +59,18 @@ Paced writes at the standby fell 9 MB behind once it served the probes. So they 
 
 **The target of 2 s at the Slice's 20,000 writes a second is not shown.** That rig needs 24 cores for its two clusters. On eight, before these changes, the mirror copied about 1,000 keys a second at that rate, and never caught up.
 
+The last row in full. Two clusters of three nodes, the mirror and the load shared eight cores of an AMD EPYC. The link had an 80 ms round trip. The load was 5,000 writes of 1 KB a second on Zipf keys, and no reads.
+
+| | Median | Most |
+|---|---|---|
+| From a write's acknowledgement until the standby shows it, in 21 probes | 1.7 s | 3.5 s |
+| The lag that the mirror prints, which is that of its worst partition | 3.8 s | 11.3 s |
+| Writes stopped by a switch, in one run | 1.9 s | |
+
+```
+SHARDS=1 PARTITIONS=512 LOAD_SECONDS=40 bench/standby /tmp/standby-run --rate 5000 --write-share 1
+```
+
 ### Against the roofline
 
 A round is four round trips: the partner's list, the source's page, the confirmation, and reads of keys that changed meanwhile. A write that just misses one waits for two, so the worst lag can't be under 0.64 s.

@@ -1,5 +1,7 @@
 # One rule for "too late"
 
+The forecasts on this page are replaced by [the window of what was served](served-rate-window.md).
+
 ## The problem
 
 Overload should end in refusals. Twelve clients with 4,000 puts each, on three cold nodes that share one core, left 88 and 1,047 writes uncertain in two runs.

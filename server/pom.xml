@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.steadytail</groupId>
     <artifactId>steadytail</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>steadytail-server</artifactId>
   <description>Wires the parts into a node or a gateway.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.steadytail</groupId>
     <artifactId>steadytail</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>steadytail-sim</artifactId>
   <description>The deterministic simulator. Not shipped.</description>
@@ -21,6 +21,10 @@
     <dependency>
       <groupId>io.steadytail</groupId>
       <artifactId>steadytail-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.steadytail</groupId>
+      <artifactId>steadytail-standby</artifactId>
     </dependency>
     <dependency>
       <groupId>io.steadytail</groupId>

@@ -5,7 +5,7 @@ import { createInterface } from "node:readline";
 import { setTimeout as pause } from "node:timers/promises";
 import Redis from "ioredis";
 
-const [port, changeState, charge] = process.argv.slice(2);
+const [port, changeState, charge, assign] = process.argv.slice(2);
 
 async function insist(attempt) {
   for (;;) {
@@ -50,16 +50,36 @@ const recipes = {
     assert.ok((await insist(() => services[0].ttl(key))) > 0);
   },
   async money(services, round) {
-    const told = await race(services, (redis) =>
-      redis.eval(charge, 1, "account:ada", `ride-${round}`, -1250),
-    );
+    const ride = `ride-${round}`;
+    const keys = ["{ada}:account", `{ada}:charged:${ride}`, "{ada}:outbox"];
+    const told = await race(services, (redis) => redis.eval(charge, 3, ...keys, ride, -1250));
     assert.deepEqual(told, Array(2).fill(`${-1250 * (round + 1)}`));
+    assert.deepEqual(await insist(() => services[1].hgetall(keys[2])), { [ride]: "-1250" });
+    await insist(() => services[1].hdel(keys[2], ride));
+  },
+  async assignment(services, round) {
+    const driver = `{mitte}:ride-of:ada${round}`;
+    const rideOf = (me) => `{mitte}:driver-of:${me}-${round}`;
+    const told = await race(services, (redis, me) =>
+      redis.eval(assign, 2, driver, rideOf(me), "ada", me),
+    );
+    assert.deepEqual(told.toSorted(), ["ada", null]);
+    const winner = `service-${told.indexOf("ada")}`;
+    const pair = () => insist(() => services[1].mget(driver, rideOf(winner)));
+    assert.deepEqual(await pair(), [winner, "ada"]);
+    const free = [
+      ["call", "DELIFEQ", driver, winner],
+      ["call", "DELIFEQ", rideOf(winner), "ada"],
+    ];
+    await insist(() => services[0].multi(free).exec());
+    assert.deepEqual(await pair(), [null, null]);
   },
   async nearby([redis, reader], round) {
-    await insist(() => redis.geoadd("cell", 13.405, 52.52, round));
-    const search = () => reader.geosearch("cell", "FROMLONLAT", 13.41, 52.52, "BYRADIUS", 2, "km");
-    assert.deepEqual(await insist(search), [`${round}`]);
-    await insist(() => redis.zrem("cell", round));
+    const cell = `cell:${round}`;
+    await insist(() => redis.multi().geoadd(cell, 13.405, 52.52, "ada").expire(cell, 90, "NX").exec());
+    const search = () => reader.geosearch(cell, "FROMLONLAT", 13.41, 52.52, "BYRADIUS", 2, "km");
+    assert.deepEqual(await insist(search), ["ada"]);
+    assert.ok((await insist(() => reader.ttl(cell))) > 0);
   },
 };
 

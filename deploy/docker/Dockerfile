@@ -1,4 +1,4 @@
-# From an unpacked release archive:  docker build -f deploy/docker/Dockerfile -t steadytail:0.5.0 .
+# From an unpacked release archive:  docker build -f deploy/docker/Dockerfile -t steadytail:0.6.0 .
 FROM eclipse-temurin:25-jre
 
 COPY bin /opt/steadytail/bin

@@ -42,7 +42,8 @@ spec:
         app: steadytail
     spec:
       terminationGracePeriodSeconds: 30 # A node ends within 25 s of SIGTERM.
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      # A change of every file's owner after a power cut would make the folder count as a copy.
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -59,7 +60,7 @@ spec:
               app: steadytail
       containers:
         - name: node
-          image: steadytail:0.5.0
+          image: steadytail:0.6.0
           env:
             - name: NAMESPACE
               valueFrom:

@@ -15,7 +15,7 @@
     <dependency>
       <groupId>io.steadytail</groupId>
       <artifactId>steadytail-client-bundle</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>

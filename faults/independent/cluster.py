@@ -91,7 +91,7 @@ class Cluster:
                          "tls-key": f"certs/n{node}.key", "users": "certs/users"}
         (self.folder / f"n{node}.conf").write_text("".join(f"{k} = {v}\n" for k, v in settings.items()))
         # Compiling after each restart would take most of the CPU, so only one node has the usual flags.
-        variables = {"STEADYTAIL_NODE_JVM": LIGHT_JVM} if node else {}
+        variables = {"STEADYTAIL_NODE_JVM": LIGHT_JVM} if node else {"STEADYTAIL_REHEARSAL": "0s"}
         if clock:
             variables |= {"LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0], "FAKETIME": clock,
                           "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0", "NO_FAKE_STAT": "1"}

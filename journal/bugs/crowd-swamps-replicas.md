@@ -1,6 +1,6 @@
 # Overload ends in timeouts and uncertain writes, and retries keep it going
 
-The rule for "too late" and the growth of the stores' window are superseded by [too-late.md](../too-late.md).
+The windows on this page are replaced by [the window of what was served](../served-rate-window.md), which also cures the first seconds of a spike.
 
 **Fixed,** but for the first seconds of a sudden spike, and for nodes that stall.
 

@@ -1,11 +1,31 @@
-# A key whose life was extended is absent from a standby (open)
+# A key whose life was extended was absent from a standby
 
-**Found by** the developer (a model) of the standby, who listed it as a limit. A checker (a model) saw that it is no stale read, since the key was never absent at the source.
+**Verdict.** Only a primary ends a life. A standby serves an overdue value, with a `PTTL` of 1, until the mirror brings its delete or the cluster is promoted. No message changed, so clients of 0.5.0 get the cure too.
 
-**Cause.** The standby expires the value by its own clocks, before the mirror has brought the extension.
-A promotion makes nothing worse of it: the extension counts as a write that was not mirrored.
+**Found by** the developer (a model) of the standby, who listed it as a limit. A checker (a model) saw that it is no stale read, since the key was never absent at the source. A tester (a model) later paused the mirror for 12 s, and all 200 keys that were being renewed vanished.
 
-**Test.** `StandbyScenariosTest.aKeyWhoseLifeIsExtendedStaysInTheStandby` is expected to fail.
+**Cause.** The standby expired the value by its own clocks, before the mirror had brought the extension.
+
+**Fix.** `Partition.endsLives` is false on a standby. Its replicas then sweep nothing and make no tombstones. A vote on an overdue value shows a time just short of that value's end, so the coordinator needs no new rule. A vote for a write shows no time: a delete would otherwise wait for a replica that lacks the value to agree that it has expired.
+
+**A full standby.** It now gets room only from its mirror, so that outage had to go first. Once stuck writes hold 48 MiB, the mirror stops reading their partitions. It now sweeps those instead, as it does after missed deletes: it scans both clusters, and deletes the keys that only the standby has. No pass of the feed can then show a loss at the source, so it asks the source's gates after the scans.
+
+| Option for a full standby | Why not |
+|---|---|
+| Keep only the keys of stuck writes, and read them again later | Memory still grows with the keys, so the feed would block later instead of never |
+| A second reader that takes only deletes | It reads every value again in each round, and deletes of keys that never arrived need room themselves |
+| A flag in each vote, in place of the stopped time | Older clients would refuse such reads |
+
+None of those three was built.
+
+**Tests.** `StandbyScenariosTest.aKeyWhoseLifeIsExtendedStaysInTheStandby` and `StuckMirrorScenariosTest.evenBehindDozensOfMegabytes` were expected failures. `StandbyExpiryScenariosTest` has the rest. Four breaks are in `sim/teeth/full-index.txt`.
+Two older tests asserted that a standby expires keys by itself, in a backup and before an extension arrives. They now assert the new rule.
+
+**Cost.** A standby shows a key for the mirror's lag after it has expired, and holds it for as long as no mirror runs. Its backups include such keys, and a restore drops them. A blocked mirror scans its blocked partitions in both clusters again and again, as background work.
+
+**Checked** once on real processes, by a tester (a model) who did not write it. 600 strings, hashes and sorted sets with lives of 10 s were renewed while the mirror was paused. No read missed one: commands, scripts, transactions and scans, through nodes and a gateway of 0.5.0, and `get` in both releases' Java clients. The commands were repeated after a restart, a death and a rebuild in the standby, and on both sides of a switch. Expired keys went once the mirror was back, and at a promotion.
+A standby with room for 6,175 of 25,000 expiring keys had not caught up about 80 s after their lives ended, when that run was cut off. It ran at idle priority, so that is not yet a find.
+The two changed tests are as strict as the rule allows, except that the backup's asserts only that the overdue key is there, and not its value.
 
 ## Tried and undone: only the mirror ends a life
 
@@ -28,9 +48,6 @@ Two quick repairs were dropped on paper, and neither was run:
 
 So was a comparison of the expiry with the mirror's checkpoint. That is a key of another partition, and comes no sooner than the delete.
 
-**Left to try.** A standby must get the room of expired keys back without its mirror, and must tell a tombstone that it made as a standby from one that it made as a primary. Their versions don't say.
-It might make none if the feed gave a due value with its expiry, and the mirror replaced one without expiring it.
-
 ## Dropped on paper: refuse a read, and change nothing else
 
 The idea: a standby refuses to say "absent" of a key whose life ended after the time that its mirror has copied up to. It was not built.
@@ -42,4 +59,3 @@ The idea: a standby refuses to say "absent" of a key whose life ended after the 
 What might work is that mark, with a sweep that stays behind the mirror's time unless room is short. Each partition would need to be told that time, and to save and hand on the mark. That is a change of the protocol and of the saved state.
 
 **Checked** by an independent tester (a model) who did not write it. The reasons against a refusal are sound. The first outage predates [the mirror's line for deletes](mirror-waits-for-one-stuck-write.md), so the undone fix might now cause only the second.
-Serving the value until the mirror deletes it was not tried either. It would end a life late on a standby.

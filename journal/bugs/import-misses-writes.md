@@ -13,4 +13,4 @@ A save resets that count. Then the counts of calls decide, and the server is ask
 
 **Tests.** In `ImportIT`: `aSourceThatIsWrittenMeanwhileFailsTheImport` and `aSaveAtTheSourceNeitherHidesAWriteNorCountsAsOne`.
 
-**Cost.** The counters are the whole server's, so writes to other databases, or outside `--match`, fail it too. So does a save, for a user who may not run `COMMAND INFO`. A source that shows no such counters can't be checked.
+**Cost.** The counters are the whole server's, so writes to other databases, or outside `--match`, fail it too. So does a save, for a user who may not run `COMMAND INFO`. A source that shows no such counters [fails it too](import-takes-unknown-for-safe.md).

@@ -1,6 +1,6 @@
 # Behind a link of 280 ms, an idle cluster saved no write
 
-**Fixed** for a link that is steady, or wavers below about 270 ms. **Open** for one that often stays longer than that.
+**Fixed.** The cure on this page left links that often stay above 270 ms, and is replaced by [the window of what was served](../served-rate-window.md).
 
 **Found by** an independent tester (a model) of [the fix for overload](crowd-swamps-replicas.md), which made it worse.
 

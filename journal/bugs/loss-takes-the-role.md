@@ -1,5 +1,7 @@
 # An accepted loss took a partition's role with it
 
+All but the first section is replaced by [one rule](../closed-after-a-loss.md).
+
 **Found by** the standby's author (a model), who gave it as a limit in the reference. An independent tester (a model) then showed that its remedy failed: with three nodes, every partition went back to the primary's gate of a node that had missed a switch, and no mirror would start.
 
 **How it showed.** In the simulator, a closed cluster of five nodes lost the three disks of one partition. After `accept-loss`, that partition took writes.

@@ -14,4 +14,4 @@
 
 **Cost.** A partition that can't be written gets up to 20 attempts at a time for each line, where it got one.
 
-**Not changed.** Once stuck writes hold 48 MiB, the mirror reads no more of their partitions, deletes included. A standby that is too small by that much needs a larger `index`.
+**Later.** Once stuck writes hold 48 MiB, the mirror reads no more of their partitions. It now [sweeps them instead](extended-life-is-absent-on-a-standby.md).

@@ -1,6 +1,6 @@
 # Requests were refused although there was time to serve them
 
-**Fixed** for stalls, and for callers whose line fits their time. **Open** for nodes so short of CPU that it does not.
+**Fixed** for stalls, and for callers whose line fits their time. **Open** for nodes so short of CPU that it does not. The rules on this page are replaced by [the window of what was served](../served-rate-window.md).
 
 **Found by** developers and independent testers (models), after [the fix for overload](crowd-swamps-replicas.md) and [that for memory](prompt-clients-closed.md), which caused it.
 

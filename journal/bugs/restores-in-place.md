@@ -1,5 +1,7 @@
 # A backup that was written into the existing files passed for the original
 
+*[One rule for restored files](../restored-files.md) replaces the ledger and the link, and closes what this page leaves open. `FileLedgerTest` is now `LastRunTest`.*
+
 **Found by** the developers, as limits of [the ledger](../old-copies.md#restores-without-a-clock). A reviewer (a model) pointed out that 0.3.0 had noticed some of them.
 
 **How it showed.** On three real nodes of 0.4.0, the folders were backed up, 100 keys were overwritten, and the backups were put back within the minute. `status` was healthy, and 20 of 20 reads gave the old value.

@@ -2,23 +2,27 @@
 #
 #   R1 what the break does        the rule that it weakens, and a title
 #   in client quorum/Write        the module and the class
-#   by membership.FoundingTest    optional: the one test class that must notice, of sim or engine.*
+#   by membership.ZonesTest#name  the test class that must notice, of sim, engine.* or replica.*, and the method to try first
+#   missed why                    optional: that class is known not to notice, so a scenario is owed
 #   - text                        the first occurrence of this
 #   + text                        is replaced with this
+#
+# The method is optional. So is the whole "by" line, but CI then only compiles the break.
 
 source bin/jdk.sh
 
-# Calls the function for each break whose title matches, with title, file, by, old and new set.
+# Calls the function for each break whose title matches, with title, file, by, missed, old and new set.
 each_break() {
-  local line title module class file by old new
+  local line title module class file by missed old new
   while IFS= read -r line; do
     case $line in
-      [A-Z][1-9]*) title=$line by= ;;
+      [A-Z][1-9]*) title=$line by= missed= ;;
       "in "*)
         read -r _ module class <<<"$line"
         file=$module/src/main/java/io/steadytail/$module/$class.java
         ;;
       "by "*) by=${line:3} ;;
+      "missed "*) missed=${line:7} ;;
       "- "*) old=${line:2} ;;
       "+" | "+ "*)
         new=${line:2}
@@ -37,9 +41,10 @@ in_turn() {
 build() {
   scratch=$(mktemp -d)
   trap 'rm -rf "$scratch"' EXIT
-  mvn -B -q -Dquick -DskipTests -pl sim -am package dependency:build-classpath \
+  # bin/test has built it already, and its other stages are running from those jars.
+  [[ -n ${ALREADY_BUILT:-} ]] || mvn -B -q -Dquick -DskipTests -pl sim -am package dependency:build-classpath \
     -Dmdep.outputFile=target/test.classpath >"$scratch/build" 2>&1 || { cat "$scratch/build"; exit 1; }
-  classpath=sim/target/test-classes:engine/target/test-classes:sim/target/classes:$(<sim/target/test.classpath)
+  classpath=sim/target/test-classes:engine/target/test-classes:replica/target/test-classes:sim/target/classes:$(<sim/target/test.classpath)
 }
 
 applies() {

@@ -4,6 +4,7 @@ import io.steadytail.server.security.Security;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Hosts;
 import io.steadytail.transport.Listener;
+import io.steadytail.transport.Sockets;
 import io.steadytail.transport.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -90,9 +91,26 @@ public final class ListenOptions {
   public Listener open(
       Security security, int port, List<Listener.Front> fronts, Consumer<Throwable> onFatal)
       throws IOException {
-    String remedy = "give --tls-certificate, --tls-key and --users, or --allow-insecure";
-    InetSocketAddress address = security.address(host, port, allowInsecure, remedy);
     return Listener.open(
-        address, security.tls(), security.authenticator(), Map.of(), fronts, onFatal);
+        address(security, port),
+        security.tls(),
+        security.authenticator(),
+        Map.of(),
+        fronts,
+        onFatal);
+  }
+
+  /** Fails now, for what would otherwise show only after the warm-up. */
+  public void requireFreePorts(Security security, int port) throws IOException {
+    Sockets.requireFree(address(security, port), "can't listen on " + host + ":" + port);
+    Optional<InetSocketAddress> http = httpAddress();
+    if (http.isPresent()) {
+      Sockets.requireFree(http.get(), "cannot listen on HTTP port " + httpPort);
+    }
+  }
+
+  private InetSocketAddress address(Security security, int port) throws IOException {
+    String remedy = "give --tls-certificate, --tls-key and --users, or --allow-insecure";
+    return security.address(host, port, allowInsecure, remedy);
   }
 }

@@ -1,5 +1,6 @@
 package io.steadytail.cli;
 
+import io.steadytail.cli.rehearsal.Rehearsal;
 import io.steadytail.core.Preload;
 import io.steadytail.server.config.ConfigWriter;
 import io.steadytail.server.config.NodeConfig;
@@ -56,7 +57,7 @@ public final class ServerCommand implements Subcommand {
 
   private NodeProcess start(NodeConfig config) throws IOException {
     try {
-      return new NodeProcess(config, found, Steadytail::halt);
+      return new NodeProcess(config, found, tls -> Rehearsal.ofNode(config, tls), Steadytail::halt);
     } catch (FolderMove.HandedOver refusal) {
       throw new CommandFailure(String.valueOf(refusal.getMessage()), DISMISSED);
     }

@@ -3,6 +3,7 @@ package io.steadytail.cli;
 import static io.steadytail.cli.TestClients.bytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.client.SteadytailClient;
@@ -85,10 +86,15 @@ class AcceptLossIT {
         cluster.start(node);
       }
       awaitStatus(cluster, "16 partitions", "accept-loss node-0 node-1");
-      cluster.run("accept-loss", "--yes", "--force", "node-0", "node-1").succeeded();
+      assertThat(cluster.run("accept-loss", "--yes", "--force", "node-0", "node-1").succeeded())
+          .contains("steadytail standby open");
       cluster.awaitHealthy();
+      awaitStatus(cluster, "closed to writes", "steadytail standby open");
 
       try (SteadytailClient client = TestClients.of(cluster)) {
+        assertThatThrownBy(() -> client.put(bytes(0), bytes("early")))
+            .hasMessageContaining("read-only");
+        cluster.run("standby", "open").succeeded();
         for (int key = 0; key < FOLLOWERS; key++) {
           assertThat(client.putIfAbsent(bytes(key), bytes("since"), Expiry.NEVER)).isTrue();
         }

@@ -46,10 +46,7 @@ class MembershipIT {
         assertThat(cluster.run("status").succeeded())
             .contains("NOT HEALTHY", "node-1 doesn't answer", Release.VERSION);
         assertThat(cluster.run("status", "--check").status()).isOne();
-        // Node 2 could be a snapshot from before a write that only node 1 also had.
-        assertThat(cluster.run("node", "remove", "node-1").failed())
-            .contains("this loses nothing: steadytail accept-loss node-1 node-2");
-        cluster.run("accept-loss", "--yes", "node-1", "node-2").succeeded();
+        // Only node 2's process died, so it proves that it is no snapshot.
         assertThat(cluster.run("node", "remove", "node-1").succeeded()).contains("lack a copy");
 
         assertThat(cluster.up("--nodes", 5)).contains("Starting node-4.");

@@ -107,7 +107,8 @@ class RestartIT {
     awaitInLogOfNodeZero("belongs to another cluster");
     ProcessHandle.of(cluster.pid(0)).ifPresent(ending -> ending.onExit().join());
     Shell.run("rm", "-r", cluster.folder(0)).succeeded();
-    cluster.startAllAndVouchForRestarts();
+    cluster.up();
+    cluster.awaitHealthy();
     expect(KEYS, "own");
   }
 

@@ -1,18 +1,24 @@
 package io.steadytail.cli;
 
 import static io.steadytail.cli.TestClients.bytes;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.steadytail.client.ClientSettings;
 import io.steadytail.client.ForbiddenException;
+import io.steadytail.client.PubSubClient;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import io.steadytail.transport.Access;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Tls;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -77,6 +83,36 @@ class SecureClusterIT {
       assertThatThrownBy(() -> reader.increment(bytes("count"), 1))
           .isInstanceOf(ForbiddenException.class);
       assertThat(writer.increment(bytes("count"), 1)).isOne();
+    }
+  }
+
+  @Test
+  void aReaderHearsMessagesUntilItsUserIsRemovedAndNeverPublishes() throws Exception {
+    Path users = Files.copy(dir.resolve("security/users"), dir.resolve("security/fewer-users"));
+    Process gateway = gateway("--users=" + users);
+    var settings = ClientSettings.of(cluster.seed()).withTimeout(Duration.ofSeconds(30));
+    try (var java = PubSubClient.connect(settings.withSecurity(as("read", password("read"))));
+        var redis = new Socket(InetAddress.getLoopbackAddress(), cluster.sparePort)) {
+      redis.setSoTimeout(30_000);
+      redis.getOutputStream().write(bytes("auth read " + password("read") + "\nsubscribe news\n"));
+      var heard = java.subscribe(bytes("news"));
+      assertThatThrownBy(() -> java.publish(bytes("news"), bytes("false")))
+          .isInstanceOf(ForbiddenException.class);
+      assertThat(redis("read", password("read"), "publish", "news", "false")).contains("NOPERM");
+      Shell.eventually(() -> assertThat(java.subscribers(bytes("news"))).isEqualTo(2));
+      assertThat(redis("write", password("write"), "publish", "news", "true")).isEqualTo("2");
+      assertThat(heard.poll(Duration.ofSeconds(30)).payload()).isEqualTo(bytes("true"));
+
+      Files.write(
+          users, Files.readAllLines(users).stream().filter(it -> !it.startsWith("read")).toList());
+      Shell.eventually(
+          () -> assertThat(viaGateway("auth read " + password("read"))).contains("WRONGPASS"));
+      redis("write", password("write"), "publish", "news", "secret");
+      assertThat(new String(redis.getInputStream().readAllBytes(), UTF_8))
+          .contains("true")
+          .doesNotContain("secret");
+    } finally {
+      stop(gateway);
     }
   }
 

@@ -63,6 +63,13 @@ final class Conditionals {
     return found == null ? null : found.value();
   }
 
+  static byte @Nullable [] stringIn(Answer look) {
+    if (!look.before().suits(ValueType.STRING)) {
+      throw new WrongValueException(holding(look.before().type()));
+    }
+    return oldValue(look);
+  }
+
   static byte @Nullable [] oldValue(Answer answer) {
     byte[] value = answer.before().value();
     return value == null ? null : value.clone();

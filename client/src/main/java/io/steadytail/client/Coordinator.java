@@ -1,15 +1,25 @@
 package io.steadytail.client;
 
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.client.Operations.Timed;
+import io.steadytail.client.Operations.Watched;
 import io.steadytail.client.quorum.Context;
+import io.steadytail.client.quorum.JointRequests;
 import io.steadytail.client.quorum.Read;
 import io.steadytail.client.quorum.Scan;
 import io.steadytail.client.quorum.TimedRead;
+import io.steadytail.client.quorum.Upload;
 import io.steadytail.client.quorum.WatchedRead;
 import io.steadytail.client.quorum.Write;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Loop;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Transactions;
+import io.steadytail.protocol.collection.WholeValues;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.net.Network;
 import java.util.List;
@@ -28,6 +38,7 @@ public final class Coordinator implements Operations {
   private final SharedReads valueReads;
   private final SharedPuts puts;
   private final SharedChanges changes;
+  private final JointRequests transactions;
 
   public Coordinator(Loop loop, Network network, MapSource maps, CoordinatorSettings settings) {
     this(new Context(loop, network, maps, settings), false, false, true, null);
@@ -45,6 +56,7 @@ public final class Coordinator implements Operations {
     this.copies = copies;
     this.calls = calls;
     changes = new SharedChanges(context, background);
+    transactions = new JointRequests(context, background);
     valueReads =
         new SharedReads(
             context.loop(),
@@ -80,10 +92,17 @@ public final class Coordinator implements Operations {
     Sizes.checkKey(key);
     var heard = this.<@Nullable Found>noted(outcome, false);
     if (withValue) {
-      valueReads.read(key, deadlineNanos, heard);
+      valueReads.read(key, List.of(), deadlineNanos, heard);
     } else {
-      Read.start(context, key, false, 1, background, deadlineNanos, heard);
+      Read.start(context, key, false, List.of(), 1, background, deadlineNanos, heard);
     }
+  }
+
+  @Override
+  public void query(
+      byte[] key, List<Command> commands, long deadlineNanos, Outcome<@Nullable Found> outcome) {
+    var heard = this.<@Nullable Found>noted(outcome, false);
+    valueReads.read(Sizes.checkKey(key), commands, deadlineNanos, heard);
   }
 
   @Override
@@ -110,7 +129,7 @@ public final class Coordinator implements Operations {
         noted(outcome, true));
   }
 
-  /** A plain write of a stored value. Replicas take a collection only from a mirror (R16). */
+  @Override
   public void copy(
       byte[] key,
       byte[] value,
@@ -118,7 +137,12 @@ public final class Coordinator implements Operations {
       Expiry expiry,
       long deadlineNanos,
       Outcome<Boolean> outcome) {
-    Write.start(context, key, value, type, expiry, background, deadlineNanos, noted(outcome, true));
+    Outcome<Boolean> heard = noted(outcome, true);
+    if (WholeValues.needsParts(type, value)) {
+      new Upload(context, key, value, type, expiry, background, deadlineNanos, heard).start();
+    } else {
+      Write.start(context, key, value, type, expiry, background, deadlineNanos, heard);
+    }
   }
 
   @Override
@@ -137,6 +161,12 @@ public final class Coordinator implements Operations {
   @Override
   public void change(
       byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome) {
+    if (Transactions.isOne(commands)) {
+      Sizes.checkTransaction(key, commands);
+      boolean writes = !Transactions.onlyReads(commands);
+      transactions.start(key, commands, deadlineNanos, noted(outcome, writes));
+      return;
+    }
     changes.change(
         Sizes.checkKey(key), Sizes.checkCommands(commands), deadlineNanos, noted(outcome, true));
   }
@@ -155,6 +185,11 @@ public final class Coordinator implements Operations {
   }
 
   @Override
+  public boolean hasTransactions() {
+    return context.routes().clusterVersion() >= ClusterVersion.RELEASE_0_6;
+  }
+
+  @Override
   public boolean seemsDown(int nodeId) {
     return context.routes().seemsDown(nodeId);
   }
@@ -169,8 +204,12 @@ public final class Coordinator implements Operations {
   }
 
   private void readValue(
-      byte[] key, int callers, long deadlineNanos, Outcome<@Nullable Found> outcome) {
-    Read.start(context, key, true, callers, background, deadlineNanos, outcome);
+      byte[] key,
+      List<Command> query,
+      int callers,
+      long deadlineNanos,
+      Outcome<@Nullable Found> outcome) {
+    Read.start(context, key, true, query, callers, background, deadlineNanos, outcome);
   }
 
   private void write(

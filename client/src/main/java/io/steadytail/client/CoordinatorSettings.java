@@ -1,6 +1,7 @@
 package io.steadytail.client;
 
 import io.steadytail.protocol.change.Interpreter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a coordinator keeps its tail flat. The defaults suit production; the alternatives exist so
@@ -12,6 +13,7 @@ import io.steadytail.protocol.change.Interpreter;
  * @param maxPendingBytes the same for the values being written
  * @param zone where the coordinator runs, or empty. Values are read there unless that is slow
  * @param interpreter tries the scripts of a Redis port
+ * @param ownership what every write needs, or null
  */
 public record CoordinatorSettings(
     Choice choice,
@@ -20,7 +22,8 @@ public record CoordinatorSettings(
     int maxPending,
     long maxPendingBytes,
     String zone,
-    Interpreter interpreter) {
+    Interpreter interpreter,
+    @Nullable Ownership ownership) {
 
   /** How replicas are ranked. */
   public enum Choice {
@@ -45,36 +48,41 @@ public record CoordinatorSettings(
 
   public static CoordinatorSettings defaults() {
     return new CoordinatorSettings(
-        Choice.PEAK_EWMA, true, Hedging.BUDGETED, 32_768, 64L << 20, "", Interpreter.NONE);
+        Choice.PEAK_EWMA, true, Hedging.BUDGETED, 32_768, 64L << 20, "", Interpreter.NONE, null);
   }
 
   public CoordinatorSettings withChoice(Choice choice) {
     return new CoordinatorSettings(
-        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter, ownership);
   }
 
   public CoordinatorSettings withKeyAffinity(boolean keyAffinity) {
     return new CoordinatorSettings(
-        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter, ownership);
   }
 
   public CoordinatorSettings withHedging(Hedging hedging) {
     return new CoordinatorSettings(
-        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter, ownership);
   }
 
   public CoordinatorSettings withZone(String zone) {
     return new CoordinatorSettings(
-        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter, ownership);
   }
 
   public CoordinatorSettings withInterpreter(Interpreter interpreter) {
     return new CoordinatorSettings(
-        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter, ownership);
+  }
+
+  public CoordinatorSettings withOwnership(Ownership ownership) {
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter, ownership);
   }
 
   public CoordinatorSettings withMaxPending(int maxPending, long maxPendingBytes) {
     return new CoordinatorSettings(
-        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter, ownership);
   }
 }

@@ -1,9 +1,17 @@
 package io.steadytail.client;
 
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.client.Operations.Timed;
+import io.steadytail.client.Operations.Watched;
 import io.steadytail.client.latency.Kind;
+import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Transactions;
 import io.steadytail.transport.NettyLoop;
 import io.steadytail.transport.StackRoom;
 import java.util.List;
@@ -37,6 +45,19 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
         deadlineNanos,
         outcome,
         (on, heard) -> on.read(key, withValue, deadlineNanos, heard));
+  }
+
+  @Override
+  public void query(
+      byte[] key, List<Command> commands, long deadlineNanos, Outcome<@Nullable Found> outcome) {
+    this.<@Nullable Found>submit(
+        Sizes.checkKey(key),
+        1,
+        (int) Commands.bytes(commands),
+        Kind.READ,
+        deadlineNanos,
+        outcome,
+        (on, heard) -> on.query(key, commands, deadlineNanos, heard));
   }
 
   @Override
@@ -91,6 +112,24 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
   }
 
   @Override
+  public void copy(
+      byte[] key,
+      byte[] value,
+      ValueType type,
+      Expiry expiry,
+      long deadlineNanos,
+      Outcome<Boolean> outcome) {
+    submit(
+        Sizes.checkKey(key),
+        1,
+        Math.min(value.length, Limits.MAX_VALUE_BYTES),
+        Kind.WRITE,
+        deadlineNanos,
+        outcome,
+        (on, heard) -> on.copy(key, value, type, expiry, deadlineNanos, heard));
+  }
+
+  @Override
   public void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome) {
     submit(
         Sizes.checkKey(key),
@@ -106,11 +145,12 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
   public void change(
       byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome) {
     List<Command> own = Sizes.checkCommands(List.copyOf(commands));
+    Sizes.checkTransaction(key, own);
     submit(
         Sizes.checkKey(key),
         1,
         (int) Commands.bytes(own),
-        Kind.CONDITIONAL,
+        Transactions.onlyReads(own) ? Kind.READ_MANY : Kind.CONDITIONAL,
         deadlineNanos,
         outcome,
         (on, heard) -> on.change(key, own, deadlineNanos, heard));

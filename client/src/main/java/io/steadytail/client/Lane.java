@@ -61,6 +61,11 @@ public final class Lane {
     return network;
   }
 
+  /** A way to the nodes for another loop, as this client's user. */
+  public NettyNetwork networkFor(NettyLoop other) {
+    return network.alsoFor(other);
+  }
+
   LatencyRecorder latencies() {
     return latencies;
   }

@@ -8,6 +8,7 @@ import io.steadytail.protocol.map.MapCodec;
 import io.steadytail.protocol.map.MapFollower;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Codec;
+import io.steadytail.protocol.pubsub.Envelope;
 import io.steadytail.protocol.quorum.QuorumCodec;
 import io.steadytail.transport.ClusterId;
 import io.steadytail.transport.NettyLoop;
@@ -53,7 +54,8 @@ final class Lanes {
     this.cluster = cluster;
     loops = new NettyLoop[settings.loops()];
     try {
-      List<Codec> codecs = List.of(new QuorumCodec(), new MapCodec(), new FeedCodec());
+      List<Codec> codecs =
+          List.of(new QuorumCodec(), new MapCodec(), new FeedCodec(), Envelope.CODEC);
       List<NettyNetwork> networks = new ArrayList<>();
       for (int i = 0; i < loops.length; i++) {
         NettyLoop loop = NettyLoop.forCallers("steadytail-client-" + i, this::onThrown);

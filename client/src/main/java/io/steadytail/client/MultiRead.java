@@ -4,6 +4,11 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.core.ValueType;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Transactions;
+import io.steadytail.protocol.collection.KeysVerb;
+import io.steadytail.protocol.collection.Result;
+import io.steadytail.protocol.map.Slots;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,8 +48,41 @@ final class MultiRead {
     values = new ArrayList<>(Collections.<byte @Nullable []>nCopies(keys.size(), null));
   }
 
-  /** Starts as many reads as may run, or succeeds if none is left. */
+  /** Keys of one slot are read at one moment, unless their values are too large for that. */
   void start() {
+    if (keys.size() < 2
+        || keys.size() > Transactions.MAX_KEYS
+        || !operations.hasTransactions()
+        || keys.stream().anyMatch(key -> Slots.of(key) != Slots.of(keys.getFirst()))) {
+      readMore();
+      return;
+    }
+    Transaction<Result> all = Transaction.command(KeysVerb.MGET, keys, List.of());
+    var together =
+        new Outcome<List<Answer>>() {
+          @Override
+          public void succeeded(List<Answer> answers) {
+            if (answers.getLast().status() != Answer.Status.SKIPPED) {
+              readMore();
+              return;
+            }
+            List<Result> found = Results.items(all.outcomeOf(answers));
+            for (int i = 0; i < found.size(); i++) {
+              values.set(i, found.get(i) instanceof Result.Bytes(byte[] value) ? value : null);
+            }
+            outcome.succeeded(values);
+          }
+
+          @Override
+          public void failed(Failure failure, String reason) {
+            outcome.failed(failure, reason);
+          }
+        };
+    operations.change(all.firstKey(), all.request(), deadlineNanos, together);
+  }
+
+  /** Starts as many reads as may run, or succeeds if none is left. */
+  private void readMore() {
     if (finished == keys.size()) {
       outcome.succeeded(values);
     }
@@ -72,7 +110,7 @@ final class MultiRead {
       values.set(index, found == null || found.type() != ValueType.STRING ? null : found.value());
       finished++;
       readBytes += found == null ? 0 : found.valueBytes();
-      start();
+      readMore();
     }
 
     @Override

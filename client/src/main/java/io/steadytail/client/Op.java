@@ -42,6 +42,16 @@ public final class Op<T> {
         answer -> answer.before().exists());
   }
 
+  /** Returns the key's string, if it exists. */
+  public static Op<Optional<byte[]>> get() {
+    return of(new Command.Look(true), answer -> Optional.ofNullable(Conditionals.stringIn(answer)));
+  }
+
+  /** Adds to an integer in decimal digits, or to zero if absent, and returns the sum. */
+  public static Op<Long> increment(long amount) {
+    return of(new Command.Add(amount), Conditionals::sum);
+  }
+
   /** Returns whether the key existed. */
   public static Op<Boolean> delete() {
     return of(new Command.Delete(null, false), Answer::isDone);
@@ -99,6 +109,11 @@ public final class Op<T> {
                 : Optional.of(resultOf(answers.subList(1, answers.size()))));
   }
 
+  /** The same on that key, as a part of a transaction. */
+  public Transaction<T> at(byte[] key) {
+    return Transaction.of(key, this);
+  }
+
   /** What it would return on the watched value. Nothing is sent or changed. */
   public T on(Watched watched) {
     return lookAt(watched.found());
@@ -123,18 +138,17 @@ public final class Op<T> {
     List<Answer> answers = all.subList(all.size() - commands.size(), all.size());
     for (int i = 0; i < answers.size(); i++) {
       if (answers.get(i).hasFailed(commands.get(i))) {
-        throw failure(answers.get(i), answers.stream().anyMatch(Answer::isDone));
+        throw new WrongValueException(Conditionals.reasonOf(answers.get(i)));
       }
     }
     return resultOf(answers);
   }
 
   T lookAt(@Nullable Found found) {
-    return outcomeOf(
-        Commands.apply(request(), found == null ? Content.ABSENT : found.content(), 0).answers());
+    return outcomeOf(Commands.lookAt(request(), found == null ? Content.ABSENT : found.content()));
   }
 
-  private T resultOf(List<Answer> answers) {
+  T resultOf(List<Answer> answers) {
     return convert.apply(answers);
   }
 
@@ -146,15 +160,7 @@ public final class Op<T> {
     return new Op<>(List.of(command), answers -> convert.apply(answers.getFirst()));
   }
 
-  private static byte[] bytesOf(Object word) {
+  static byte[] bytesOf(Object word) {
     return word instanceof byte[] bytes ? bytes.clone() : word.toString().getBytes(UTF_8);
-  }
-
-  private static RuntimeException failure(Answer failed, boolean othersApplied) {
-    String reason = Conditionals.reasonOf(failed);
-    return othersApplied
-        ? new UncertainException(
-            reason + ", but a node of release 0.4.0 has applied the rest of the chain")
-        : new WrongValueException(reason);
   }
 }

@@ -4,6 +4,7 @@ import io.steadytail.core.Item;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Watch;
 import java.util.List;
@@ -20,7 +21,16 @@ public interface Operations {
   /** Succeeds with null if the key is absent. */
   void read(byte[] key, boolean withValue, long deadlineNanos, Outcome<@Nullable Found> outcome);
 
-  /** The same, with what {@link Command.IfUnchanged} needs to notice any later write. */
+  /**
+   * Reads for commands that {@linkplain Commands#areQuery only look}. If the collection is large, a
+   * replica runs them, and what is found holds their answers. {@link Commands#lookAt} takes either.
+   */
+  default void query(
+      byte[] key, List<Command> commands, long deadlineNanos, Outcome<@Nullable Found> outcome) {
+    read(key, true, deadlineNanos, outcome);
+  }
+
+  /** A {@link #read}, with what {@link Command.IfUnchanged} needs to notice any later write. */
   void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome);
 
   /** Reads a value and the time. It is served whenever a plain read is, which a watch is not. */
@@ -29,12 +39,27 @@ public interface Operations {
   /** Succeeds with whether the key seemed to exist just before, which is not atomic. */
   void put(byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome);
 
+  /**
+   * A plain write of a stored value. Replicas take a collection that fits in one message only from
+   * a mirror (R16).
+   */
+  default void copy(
+      byte[] key,
+      byte[] value,
+      ValueType type,
+      Expiry expiry,
+      long deadlineNanos,
+      Outcome<Boolean> outcome) {
+    throw new UnsupportedOperationException("only a coordinator copies values");
+  }
+
   /** Succeeds with whether the key seemed to exist just before, which is not atomic. */
   void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome);
 
   /**
-   * Runs commands on one key, in order and at one instant, and succeeds with an answer for each.
-   * The commands' and the answers' arrays stay shared after it has ended.
+   * Runs commands on one key, in order and at one instant, and succeeds with an answer for each. If
+   * they begin with {@link Command.Atomically}, they may name further keys of its slot. The
+   * commands' and the answers' arrays stay shared after it has ended.
    */
   void change(
       byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome);
@@ -50,6 +75,11 @@ public interface Operations {
   /** The same, for the keys that exist. */
   default void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome) {
     scan(cursor, count, false, deadlineNanos, outcome);
+  }
+
+  /** Whether the cluster is known to take requests on several keys. Only a coordinator knows. */
+  default boolean hasTransactions() {
+    return false;
   }
 
   /** Whether a node's links are known to be down or dead. False says nothing. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * next, in the order of their calls, so a hot key's rate is not bound by the time of a round.
  *
  * <p>Invariant: a caller shares only a request whose read starts after its own call. A caller that
- * is told "refused" has had none of its commands confirmed, and never will.
+ * is told "refused" has no confirmed command that can be applied, and never will.
  *
  * <p>No caller hears of a failure that another may have caused (C14). It goes again, within its own
  * deadline, in a smaller party.
@@ -232,6 +232,12 @@ final class SharedChanges {
       callers.forEach(caller -> caller.mayApply = true);
       confirmed.put(
           callers.stream().mapToInt(caller -> caller.commands.size()).sum(), List.copyOf(callers));
+    }
+
+    @Override
+    public void onReleased() {
+      callers.forEach(caller -> caller.mayApply = false);
+      confirmed.clear();
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Sharers.Caller;
 import io.steadytail.core.Loop;
+import io.steadytail.core.ValueType;
+import io.steadytail.protocol.change.Command;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * of the loop share a quorum read. With several of those under way, they wait for one to end.
  *
  * <p>Invariant: a caller shares only a read that starts after its own call, so it is linearizable.
+ *
+ * <p>A replica's answers to a query are of use to one caller only. So once they come in place of
+ * the value, each caller of that key reads for itself.
  */
 final class SharedReads {
   static final int MOST_AT_ONCE = 8;
@@ -34,7 +39,12 @@ final class SharedReads {
 
   /** Starts one quorum read of a value. */
   interface Reader {
-    void read(byte[] key, int callers, long deadlineNanos, Outcome<@Nullable Found> outcome);
+    void read(
+        byte[] key,
+        List<Command> query,
+        int callers,
+        long deadlineNanos,
+        Outcome<@Nullable Found> outcome);
   }
 
   SharedReads(Loop loop, boolean copies, Reader reader, Runnable onShared) {
@@ -44,13 +54,14 @@ final class SharedReads {
     this.onShared = onShared;
   }
 
-  void read(byte[] key, long deadlineNanos, Outcome<@Nullable Found> outcome) {
+  void read(byte[] key, List<Command> query, long deadlineNanos, Outcome<@Nullable Found> outcome) {
     Flight flight = flights.computeIfAbsent(new OwnKey(key), newFlight);
     boolean hasRoom = flight.reads.count() < MOST_AT_ONCE;
     if (flight.reads.count() == 0
+        || (flight.isPaged && !query.isEmpty())
         || (!hasRoom && !flight.reads.oneEndsBy(deadlineNanos))
         || waiting >= MAX_WAITING) {
-      flight.start(1, deadlineNanos, outcome);
+      flight.start(query, 1, deadlineNanos, outcome);
     } else {
       if (hasRoom && flight.next.isEmpty()) {
         loop.execute(flight::startNext);
@@ -59,8 +70,53 @@ final class SharedReads {
         flight.next = new ArrayList<>();
       }
       waiting++;
-      flight.next.add(new Caller<>(deadlineNanos, outcome));
+      flight.next.add(
+          new Caller<>(
+              deadlineNanos,
+              query.isEmpty() ? outcome : new Querier(key, query, deadlineNanos, outcome)));
     }
+  }
+
+  /** A caller with a query, which asks again if another's read brings it no value. */
+  private final class Querier implements Outcome<@Nullable Found> {
+    private final byte[] key;
+    private final List<Command> query;
+    private final long deadlineNanos;
+    private final Outcome<@Nullable Found> outcome;
+    private boolean wasSent;
+
+    Querier(byte[] key, List<Command> query, long deadlineNanos, Outcome<@Nullable Found> outcome) {
+      this.key = key;
+      this.query = query;
+      this.deadlineNanos = deadlineNanos;
+      this.outcome = outcome;
+    }
+
+    @Override
+    public void succeeded(@Nullable Found found) {
+      if (wasSent || !lacksTheValue(found)) {
+        outcome.succeeded(found);
+      } else {
+        Flight flight = flights.computeIfAbsent(new OwnKey(key), newFlight);
+        flight.isPaged = true;
+        flight.start(query, 1, deadlineNanos, outcome);
+      }
+    }
+
+    @Override
+    public void failed(Failure failure, String reason) {
+      outcome.failed(failure, reason);
+    }
+
+    @Override
+    public void waited(String account) {
+      outcome.waited(account);
+    }
+  }
+
+  /** Whether it has a query's answers, or only the type of a collection that is too large. */
+  private static boolean lacksTheValue(@Nullable Found found) {
+    return found != null && (found.type() == ValueType.REPLY || found.type().isPaged());
   }
 
   /** The reads of one key that are under way. */
@@ -68,20 +124,24 @@ final class SharedReads {
     private final OwnKey key;
     private final UnderWay reads = new UnderWay();
     private List<Caller<@Nullable Found>> next = List.of();
+    private boolean isPaged;
 
     Flight(OwnKey key) {
       this.key = key;
     }
 
-    void start(int callers, long deadlineNanos, Outcome<@Nullable Found> outcome) {
+    void start(
+        List<Command> query, int callers, long deadlineNanos, Outcome<@Nullable Found> outcome) {
       long number = reads.start(deadlineNanos);
       reader.read(
           key.bytes(),
+          query,
           callers,
           deadlineNanos,
           new Outcome<>() {
             @Override
             public void succeeded(@Nullable Found found) {
+              isPaged = query.isEmpty() ? isPaged : lacksTheValue(found);
               onReadEnded(number);
               outcome.succeeded(found);
             }
@@ -117,8 +177,18 @@ final class SharedReads {
           onShared.run();
         }
         var sharers = new Sharers<@Nullable Found>(loop, callers, copy);
-        start(callers.size(), sharers.deadlineNanos(), sharers);
+        start(queryFor(callers), callers.size(), sharers.deadlineNanos(), sharers);
       }
+    }
+
+    /** None if a caller needs the value itself. */
+    private static List<Command> queryFor(List<Caller<@Nullable Found>> callers) {
+      if (callers.getLast().outcome() instanceof Querier owner
+          && callers.stream().allMatch(caller -> caller.outcome() instanceof Querier)) {
+        owner.wasSent = true;
+        return owner.query;
+      }
+      return List.of();
     }
   }
 

@@ -3,10 +3,12 @@ package io.steadytail.client;
 import io.steadytail.core.Limits;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Transactions;
 import io.steadytail.protocol.net.Bulky;
 import java.util.List;
 
 /** What a call must do about size. A replica would drop the link for an oversized key or value. */
+@SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole key.
 final class Sizes {
   private Sizes() {}
 
@@ -24,6 +26,16 @@ final class Sizes {
           "a conditional write takes 1 to 1,024 commands, fewer with appends, and at most 4 MiB");
     }
     return commands;
+  }
+
+  static void checkTransaction(byte[] first, List<Command> commands) {
+    if (Transactions.isOne(commands)) {
+      Transactions.keysOf(first, checkCommands(commands)).forEach(key -> checkKey(key.array()));
+    }
+    if (!Transactions.areSound(first, commands)) {
+      throw new IllegalArgumentException(
+          "a transaction takes at most 1,000 keys, all of one slot, and values of at most 1 MiB");
+    }
   }
 
   /**

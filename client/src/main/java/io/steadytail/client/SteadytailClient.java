@@ -7,10 +7,13 @@ import io.steadytail.client.Operations.ScanPage;
 import io.steadytail.client.Operations.Watched;
 import io.steadytail.client.latency.Latencies;
 import io.steadytail.core.Preload;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.When;
 import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.collection.Table;
+import io.steadytail.protocol.collection.WholeValues;
 import io.steadytail.protocol.quorum.Time;
 import java.time.Duration;
 import java.util.List;
@@ -109,8 +112,8 @@ public final class SteadytailClient implements AutoCloseable {
   }
 
   /**
-   * Returns each key's string, or null if it has none, in order. The keys are read one by one, not
-   * as a snapshot.
+   * Returns each key's string, or null if it has none, in order. Keys that all share a slot are
+   * seen at one moment, within a transaction's limits. Others are read one by one.
    */
   public List<byte @Nullable []> getAll(List<byte[]> keys) {
     return await(view -> view.getAllAsync(keys));
@@ -138,6 +141,20 @@ public final class SteadytailClient implements AutoCloseable {
   public CompletableFuture<@Nullable Void> putAsync(byte[] key, byte[] value, Expiry expiry) {
     var promise = new Promise<Boolean, @Nullable Void>(ignored -> null);
     operations.put(key, value, Objects.requireNonNull(expiry), deadline(), promise);
+    return promise.future;
+  }
+
+  /**
+   * Replaces the key with a collection of over 1 MiB or 65,535 members, as the feed gave it, in one
+   * step. Allow the timeout a second for every few megabytes. Nobody may change the arrays.
+   */
+  public CompletableFuture<Boolean> putLargeAsync(
+      byte[] key, ValueType type, byte[] value, Expiry expiry) {
+    if (!Table.isValueOfAnySize(type, value) || !WholeValues.needsParts(type, value)) {
+      throw new IllegalArgumentException("the value is no large " + type.redisName());
+    }
+    var promise = new Promise<Boolean, Boolean>(existed -> existed);
+    operations.copy(key, value, type, expiry, deadline(), promise);
     return promise.future;
   }
 
@@ -266,11 +283,33 @@ public final class SteadytailClient implements AutoCloseable {
     return submit(key, op, Supplier::get);
   }
 
+  /** Its keys must share a slot, as those with one tag do. */
+  public <T> T run(Transaction<T> transaction) {
+    try {
+      return await(view -> view.submit(transaction, Function.<Supplier<T>>identity())).get();
+    } catch (SteadytailException failure) {
+      throw failure.traceHere();
+    }
+  }
+
+  public <T> CompletableFuture<T> runAsync(Transaction<T> transaction) {
+    return submit(transaction, Supplier::get);
+  }
+
+  private <T, R> CompletableFuture<R> submit(
+      Transaction<T> transaction, Function<Supplier<T>, R> finish) {
+    var promise =
+        new Promise<List<Answer>, R>(answers -> finish.apply(() -> transaction.outcomeOf(answers)));
+    operations.change(transaction.firstKey(), transaction.request(), deadline(), promise);
+    return promise.future;
+  }
+
   private <T, R> CompletableFuture<R> submit(
       byte[] key, Op<T> op, Function<Supplier<T>, R> finish) {
     if (Commands.onlyLook(op.commands)) {
       var promise = new Promise<@Nullable Found, R>(found -> finish.apply(() -> op.lookAt(found)));
-      operations.read(key, true, deadline(), promise);
+      List<Command> query = op.request();
+      operations.query(key, Commands.areQuery(query) ? query : List.of(), deadline(), promise);
       return promise.future;
     }
     var promise =
@@ -315,8 +354,17 @@ public final class SteadytailClient implements AutoCloseable {
   }
 
   public CompletableFuture<ScanPage> scanAsync(long cursor, int count) {
+    return scanAsync(cursor, count, false);
+  }
+
+  /** As {@link #scan}, and also lists the absent keys that an unfinished write may yet create. */
+  public ScanPage scanToDelete(long cursor, int count) {
+    return await(view -> view.scanAsync(cursor, count, true));
+  }
+
+  private CompletableFuture<ScanPage> scanAsync(long cursor, int count, boolean toDelete) {
     var promise = new Promise<ScanPage, ScanPage>(page -> page);
-    operations.scan(cursor, count, false, deadline(), promise);
+    operations.scan(cursor, count, toDelete, deadline(), promise);
     return promise.future;
   }
 

@@ -48,13 +48,15 @@ class ChangeTest {
   private final Rig rig = new Rig(Rig.IN_ORDER);
 
   @Test
-  void aCommandThatChangesNothingIsAnsweredByTheRead() {
+  void aCommandThatChangesNothingIsAnsweredByTheReadOnceNothingIsInDoubt() {
     rig.hold(4, 4, 4);
     Answer answer =
         run(new Command.Put(KEY, Life.ENDLESS, When.ABSENT, null, true)).success().getFirst();
     assertThat(answer.isDone()).isFalse();
     assertThat(answer.before().value()).isEqualTo(bytes("v4"));
-    assertThat(rig.heard(Request.Change.class)).isEmpty();
+    assertThat(rig.heard(Request.Change.class))
+        .singleElement()
+        .matches(Request.Change::isDoubtCheck);
   }
 
   @Test
@@ -158,6 +160,23 @@ class ChangeTest {
 
     rig.voters().forEach(voter -> voter.clocksAgree = false);
     assertThat(run(restore).success().getFirst().after().expiresAtMillis()).isEqualTo(4000);
+  }
+
+  /** The wait could last until a dead node is back, and a delete ends it at once. */
+  @Test
+  void onlyARestoreDoesNotWaitForAnUnfinishedPlainWrite() {
+    Command add = new Command.Typed(Verb.SADD, List.of(KEY), 0);
+    byte[] set = Commands.apply(List.of(add), Content.ABSENT, 0).result().value();
+    rig.hold(4, 4, 4);
+    rig.voters().forEach(voter -> voter.reserved = new Version(5, 1, 0));
+
+    var restore = begin(List.of(new Command.Restore(ValueType.SET, set, Life.ENDLESS)), 1000);
+    rig.world.runFor(Duration.ofMillis(100));
+    assertThat(restore.failure).isEqualTo(Failure.REFUSED);
+
+    var take = begin(List.of(new Command.Delete(bytes("v4"), true)), 1000);
+    rig.world.runFor(Duration.ofMillis(100));
+    assertThat(take.ended).isFalse();
   }
 
   @Test

@@ -85,6 +85,28 @@ final class Crowd {
     }
   }
 
+  /** Pauses all replicas for so long, in every two seconds. */
+  void keepStalling(int millis) {
+    for (int node = 1; node <= 3; node++) {
+      rig.loop(node).pause();
+      rig.world.schedule(millis * Rig.MILLI, rig.loop(node)::resume);
+    }
+    rig.world.schedule(2_000 * Rig.MILLI, () -> keepStalling(millis));
+  }
+
+  /** Five reads to one write. */
+  void readOrPut() {
+    if (rig.world.random().nextInt(6) == 0) {
+      put(_ -> {});
+    } else {
+      read();
+    }
+  }
+
+  long count(Count count) {
+    return clients.stream().mapToLong(client -> client.stats().get(count)).sum();
+  }
+
   /** Starts calls at a steady rate, whatever becomes of them. The counts start again with it. */
   void offer(int perSecond, int seconds, Runnable call) {
     served = 0;

@@ -5,14 +5,16 @@ import static io.steadytail.client.Crowd.WRITES_A_SECOND;
 import static io.steadytail.client.Rig.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.steadytail.client.Operations.Failure;
+import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Overload by many clients, none of which has a long queue of its own. */
 class CrowdTest {
@@ -92,24 +94,42 @@ class CrowdTest {
     assertThat(crowd.served).isGreaterThanOrEqualTo(128);
   }
 
-  /** An open bug: see journal/bugs/crowd-swamps-replicas.md. */
-  @Test
-  void aSuddenFivefoldSpikeTimesNothingOut() throws Exception {
-    Crowd crowd = new Crowd(12);
-    crowd.offer(5 * READS_A_SECOND, 2, crowd::read);
-    int atFirst = crowd.timedOut;
-    crowd.offer(5 * READS_A_SECOND, 1, crowd::read);
-    crowd.offer(5 * READS_A_SECOND, 1, crowd::read);
-    assertThat(crowd.timedOut).isZero();
+  @ParameterizedTest
+  @CsvSource({"12, 0", "256, 0", "256, 1"})
+  void aSuddenFivefoldSpikeTimesNothingOut(int clients, int calmSeconds) {
+    Crowd crowd = new Crowd(clients);
+    crowd.offer(READS_A_SECOND / 2, calmSeconds, crowd::read);
+    crowd.offer(5 * READS_A_SECOND, 4, crowd::read);
 
-    assertThat(atFirst).isLessThan(1_000);
-    KnownBug.expectFailure(
-        "reads that timed out", () -> assertThat(atFirst).as("reads that timed out").isZero());
+    assertThat(crowd.timedOut).isZero();
+    assertThat(crowd.served).isGreaterThan(4 * READS_A_SECOND * 85 / 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 256})
+  void aSuddenFivefoldSpikeOfWritesIsSavedOrRefused(int clients) {
+    Crowd crowd = new Crowd(clients);
+    crowd.offer(WRITES_A_SECOND / 2, 1, () -> crowd.put(_ -> {}));
+    crowd.offer(5 * WRITES_A_SECOND, 3, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.timedOut + crowd.uncertain).isZero();
+    assertThat(crowd.served).isGreaterThan(3 * WRITES_A_SECOND * 85 / 100);
+  }
+
+  @Test
+  void aSpikeAtNodesOfTheLastReleaseIsServedOrRefused() {
+    Crowd crowd = new Crowd(12);
+    crowd.rig.voters().forEach(node -> node.isOfTheLastRelease = true);
+    crowd.offer(WRITES_A_SECOND / 2, 1, () -> crowd.put(_ -> {}));
+    crowd.offer(5 * WRITES_A_SECOND, 3, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.timedOut + crowd.uncertain).isZero();
+    assertThat(crowd.served).isGreaterThan(3 * WRITES_A_SECOND * 85 / 100);
   }
 
   /** These replicas never ask for hedges to stop, and one request in fifty is late. */
   @Test
-  void aClientThatRefusesReadsHardlyHedges() throws Exception {
+  void aClientThatRefusesReadsSendsNoHedges() {
     Crowd crowd = new Crowd(1);
     int[] reads = new int[1];
     int[] hedges = new int[1];
@@ -127,10 +147,7 @@ class CrowdTest {
     crowd.offer(2 * READS_A_SECOND, 4, crowd::read);
 
     assertThat(crowd.refused).isPositive();
-    // A replica seems far slower than the rest just after one of its late replies.
-    assertThat(hedges[0]).as("hedges after the first refusal").isLessThan(30);
-    KnownBug.expectFailure(
-        "none may follow it", () -> assertThat(hedges[0]).as("none may follow it").isZero());
+    assertThat(hedges[0]).as("hedges after the first refusal").isZero();
   }
 
   @Test
@@ -244,19 +261,15 @@ class CrowdTest {
     assertThat(crowd.refused + crowd.uncertain).isZero();
   }
 
-  /** An open bug: see journal/bugs/long-link-saves-no-write.md. */
   @Test
-  void norIsOneThatWaversAroundTheLongestThatAWriteCanCross() throws Exception {
+  void norIsOneThatWaversAroundTheLongestThatAWriteCanCross() {
     Crowd crowd = new Crowd(1);
     crowd.offer(200, 1, () -> crowd.put(_ -> {}));
     crowd.moveAway(() -> crowd.rig.world.nowNanos() / (250 * MILLI) % 2 == 0 ? 220 : 310);
     crowd.offer(200, 5, () -> crowd.put(_ -> {}));
     crowd.offer(200, 5, () -> crowd.put(_ -> {}));
 
-    assertThat(crowd.refused).isLessThan(750);
-    KnownBug.expectFailure(
-        "refused by idle nodes",
-        () -> assertThat(crowd.refused).as("refused by idle nodes").isZero());
+    assertThat(crowd.refused).as("refused by idle nodes").isZero();
   }
 
   /** The first 64 writes leave the next no time for a first step, unless the window widens. */
@@ -326,6 +339,22 @@ class CrowdTest {
     assertThat(rig.put("w").reason).contains("node-1").doesNotContain("overloaded");
   }
 
+  @Test
+  void keysThatHaveNoQuorumLeaveRoomForTheOthers() {
+    Crowd crowd = new Crowd(1);
+    crowd.rig.voters().forEach(node -> node.nanosPerRequest = 0);
+    for (int node = 1; node <= 2; node++) {
+      crowd.rig.node(node).declines =
+          request ->
+              request instanceof Request.Read read && read.key()[read.key().length - 1] < '3'
+                  ? Reply.Reason.CATCHING_UP
+                  : null;
+    }
+    crowd.offer(4_000, 3, crowd::readOrPut);
+
+    assertThat(crowd.served).isGreaterThan(3 * 4_000 * 69 / 100);
+  }
+
   /** As pipelines do, they send a write when one has ended. So the line never grows. */
   @Test
   void callersWhoseLineIsShortEnoughForTheirTimeAreAllServed() {
@@ -369,18 +398,12 @@ class CrowdTest {
     assertThat(crowd.refused + crowd.uncertain).isZero();
   }
 
-  /** An open bug: see journal/bugs/refused-though-there-was-time.md. */
   @Test
-  void aNewClientsDeepPipelineIsServedIfItFitsItsTime() throws Exception {
+  void aNewClientsDeepPipelineIsServedIfItFitsItsTime() {
     assertThat(pipelined(10_000))
         .allMatch(put -> put.failure == null && put.tookNanos < 1_000 * MILLI);
 
-    var puts = pipelined(1_000);
-    assertThat(puts).allMatch(put -> put.failure == null || put.failure == Failure.REFUSED);
-    long refused = puts.stream().filter(put -> put.failure != null).count();
-    assertThat(refused).isLessThan(puts.size() / 4);
-    KnownBug.expectFailure(
-        "refused writes", () -> assertThat(refused).as("refused writes").isZero());
+    assertThat(pipelined(1_000)).allMatch(put -> put.failure == null);
   }
 
   @Test

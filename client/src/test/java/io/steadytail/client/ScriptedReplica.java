@@ -47,9 +47,6 @@ final class ScriptedReplica implements Receiver {
   boolean dropsHedges;
   boolean losesAnswers;
 
-  /** As release 0.4.0 does. */
-  volatile boolean passesOverChains;
-
   long prepareNanos;
   long diskReads;
   long missesLeftOut;
@@ -65,6 +62,12 @@ final class ScriptedReplica implements Receiver {
 
   /** Its queue is then in the network, where its loop can't feel it. */
   boolean hidesQueue;
+
+  /** Other work then fills its loop's spare time, so it never finds its sockets empty. */
+  boolean isNeverIdle;
+
+  /** It then says nothing of its places. */
+  boolean isOfTheLastRelease;
 
   private long freeAtNanos;
   private long drainedNanos;
@@ -117,12 +120,18 @@ final class ScriptedReplica implements Receiver {
     loop.schedule(freeAtNanos - now, () -> serve(link, request));
   }
 
+  /** It serves nothing for so long, once it has served what has come. */
+  void standStill(long nanos) {
+    freeAtNanos = Math.max(freeAtNanos, loop.nowNanos()) + nanos;
+  }
+
   private boolean keepsUp() {
-    return hidesQueue || loop.nowNanos() - drainedNanos < Loop.KEEPS_UP_NANOS;
+    return hidesQueue || (!isNeverIdle && loop.nowNanos() - drainedNanos < Loop.KEEPS_UP_NANOS);
   }
 
   private void serve(Link link, Request request) {
     heard.add(request);
+    meter.askedBy(link, loop.nowNanos());
     Reason reason = declines.apply(request);
     if (reason == Reason.CATCHING_UP) {
       meter.setBack(loop.nowNanos());
@@ -146,6 +155,8 @@ final class ScriptedReplica implements Receiver {
           link.send(new Reply.Declined(scan.id(), reason));
       case Request.Change change when reason != null ->
           link.send(new Reply.Declined(change.id(), reason));
+      case Request.Change change when change.isDoubtCheck() ->
+          link.send(new Reply.Changed(change.id(), KeptAnswers.NONE));
       case Request.Change change -> after(prepareNanos, () -> ask(link, change));
       case Request.Confirm word -> {
         Request.Change change = asked.remove(word.ticket());
@@ -203,7 +214,7 @@ final class ScriptedReplica implements Receiver {
               peers.apply(settle.holder()).item(settle.key()),
               () -> link.send(held(settle.id(), settle.key(), false)));
       case Request.Scan scan -> link.send(list(scan));
-      case Request.Release _, Request.Latency _ -> {}
+      case Request.Release _, Request.Latency _, Request.ReadPart _, Request.Stage _ -> {}
     }
   }
 
@@ -254,14 +265,7 @@ final class ScriptedReplica implements Receiver {
 
   private Commands.Applied run(Request.Change change) {
     Content found = Content.of(item(change.key()));
-    List<Command> commands =
-        change.commands().stream()
-            .map(
-                each ->
-                    passesOverChains && each instanceof Command.AllOrNothing chain
-                        ? chain.governing(0)
-                        : each)
-            .toList();
+    List<Command> commands = change.commands();
     return Answers.fitting(commands, found, Commands.apply(commands, found, nowMillis));
   }
 
@@ -283,7 +287,15 @@ final class ScriptedReplica implements Receiver {
   }
 
   private Load load() {
-    return meter.load(0, dropsHedges, keepsUp(), loop.nowNanos());
+    Load load = meter.load(0, dropsHedges, keepsUp(), loop.nowNanos());
+    return new Load(
+        load.loopMicros(),
+        load.diskMicros(),
+        load.warmth(),
+        load.dropsHedges(),
+        load.shortOfDisk(),
+        load.keepsUp(),
+        isOfTheLastRelease ? Load.USUAL_PLACES : load.places());
   }
 
   private Reply.Held proposal(Request.Read read) {

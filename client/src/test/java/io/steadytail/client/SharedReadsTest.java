@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.core.ValueType;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.collection.Verb;
 import io.steadytail.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +25,7 @@ class SharedReadsTest {
       new SharedReads(
           world.newLoop(),
           true,
-          (key, callers, deadline, outcome) -> started.add(outcome),
+          (key, query, callers, deadline, outcome) -> started.add(outcome),
           () -> {});
 
   @BeforeEach
@@ -60,6 +63,45 @@ class SharedReadsTest {
     world.runFor(Duration.ofMillis(1));
 
     assertThat(heard).containsEntry("a", "2").containsEntry("b", "2");
+  }
+
+  @Test
+  void callersWithQueriesShareAValue() {
+    query("a");
+    query("b");
+
+    started.getFirst().succeeded(found(1));
+    started.getLast().succeeded(found(2));
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(heard).containsEntry("a", "2").containsEntry("b", "2");
+  }
+
+  @Test
+  void aCallerWhoIsGivenTheAnswersToAnothersQueryAsksAgain() {
+    query("a");
+    query("b");
+
+    started.getFirst().succeeded(found(1));
+    started.getLast().succeeded(new Found(new byte[] {2}, 1, 0, -1, ValueType.REPLY));
+    world.runFor(Duration.ofMillis(1));
+    started.getLast().succeeded(new Found(new byte[] {3}, 1, 0, -1, ValueType.REPLY));
+
+    assertThat(heard).containsEntry("a", "3").containsEntry("b", "2");
+  }
+
+  @Test
+  void aCallerWhoSharesAReadOfACollectionThatNoMessageCanHoldAsksAgain() {
+    query("a");
+    read("b", 100);
+
+    started.getFirst().succeeded(found(1));
+    started.getLast().succeeded(new Found(new byte[] {2}, 1, 0, -1, ValueType.PAGED_HASH));
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(heard).doesNotContainKey("a");
+    started.getLast().succeeded(new Found(new byte[] {3}, 1, 0, -1, ValueType.REPLY));
+    assertThat(heard).containsEntry("a", "3").containsEntry("b", "2");
   }
 
   @Test
@@ -108,9 +150,18 @@ class SharedReadsTest {
     assertThat(heard).hasSize(101).containsEntry("late99", "late");
   }
 
+  private void query(String caller) {
+    read(caller, List.of(new Command.Typed(Verb.HLEN, List.of(), 0)), 100);
+  }
+
   private void read(String caller, long millis) {
+    read(caller, List.of(), millis);
+  }
+
+  private void read(String caller, List<Command> query, long millis) {
     reads.read(
         new byte[] {7},
+        query,
         world.nowNanos() + millis * 1_000_000,
         new Outcome<>() {
           @Override

@@ -155,16 +155,6 @@ class SteadytailClientTest {
   }
 
   @Test
-  void aChainThatAnOlderNodeAppliesInPartIsNotCalledUnapplied() {
-    replicas.forEach(replica -> replica.passesOverChains = true);
-    Op<Boolean> chain = Op.put(KEY, Expiry.NEVER).then(Hashes.put(KEY, KEY));
-    assertThatThrownBy(() -> client.run(KEY, chain))
-        .isInstanceOf(UncertainException.class)
-        .hasMessageContaining("has applied the rest");
-    assertThat(client.get(KEY)).isEqualTo(KEY);
-  }
-
-  @Test
   void aBlockingCallJoinsItsResultsOnTheCallersThread() {
     for (Op<?> op : List.of(Hashes.size(), Op.delete())) {
       Op<Thread> joined = op.with(op, (_, _) -> Thread.currentThread());

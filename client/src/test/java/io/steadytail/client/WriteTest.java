@@ -31,6 +31,29 @@ class WriteTest {
   }
 
   @Test
+  void everyWriteThatHasTimeLeftWhenALongCatchUpEndsIsSaved() {
+    rig.node(1).declines = _ -> Reason.CATCHING_UP;
+    rig.node(2).declines = _ -> Reason.CATCHING_UP;
+    List<Rig.Heard<Boolean>> puts = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      puts.add(rig.new Heard<>());
+      rig.coordinator.put(
+          Rig.bytes("key" + i), new byte[1], Expiry.NEVER, rig.deadline(), puts.getLast());
+      rig.world.runFor(Duration.ofMillis(10));
+    }
+
+    rig.node(2).declines = _ -> null;
+    long backNanos = rig.world.nowNanos();
+    rig.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(puts)
+        .filteredOn(put -> backNanos - put.startNanos < 850 * MILLI)
+        .hasSize(84)
+        .filteredOn(put -> put.failure != null)
+        .isEmpty();
+  }
+
+  @Test
   void aWriteIsFiveRequestsIfItsFirstTwoReplicasReserveTheSameVersion() {
     rig.put("new").success();
     rig.world.runFor(Duration.ofMillis(1));

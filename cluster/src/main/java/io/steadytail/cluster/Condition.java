@@ -48,7 +48,6 @@ final class Condition {
   private final LeaseKeeper lease;
   private final SeatHolder seats;
   private final HeldVersion heldVersion;
-  private final HeldRole role;
   private final long admittedNanos;
   private final SortedMap<Integer, Integer> done = new TreeMap<>();
   private Trouble sickness = Trouble.NONE;
@@ -60,14 +59,7 @@ final class Condition {
   private @Nullable Long untoldGraceMillis;
   private long ledAtNanos;
 
-  Condition(
-      Site site,
-      HeldMap maps,
-      LeaseKeeper lease,
-      SeatHolder seats,
-      HeldVersion heldVersion,
-      HeldRole role) {
-    this.role = role;
+  Condition(Site site, HeldMap maps, LeaseKeeper lease, SeatHolder seats, HeldVersion heldVersion) {
     this.heldVersion = heldVersion;
     this.site = site;
     this.maps = maps;
@@ -185,7 +177,6 @@ final class Condition {
   }
 
   private Note note(List<ShardStatus> shards, boolean wasStarted, boolean lacksMap) {
-    role.note(shards);
     logSickness(ShardStatus.sickness(shards));
     int self = maps.identity().id();
     List<Dispute> disputes = shards.stream().flatMap(shard -> shard.disputes().stream()).toList();
@@ -205,6 +196,8 @@ final class Condition {
     SortedMap<Integer, NavigableSet<Integer>> leftOut = Contact.of(shards).leftOut();
     // Or every roll would bring the leader a long list for each dead node.
     leftOut.keySet().removeAll(silentMillis().keySet());
+    SortedMap<Integer, Integer> heldUpBy = new TreeMap<>();
+    shards.forEach(shard -> heldUpBy.putAll(shard.heldUpBy()));
     boolean emptied =
         wasStarted
             && !maps.identity().isRemoved()
@@ -228,7 +221,8 @@ final class Condition {
         !maps.identity().hasLatestDisk(),
         newerMap(),
         untoldGraceMillis,
-        awaitingSpare.isEmpty() ? null : awaitingSpare);
+        awaitingSpare.isEmpty() ? null : awaitingSpare,
+        heldUpBy.isEmpty() ? null : heldUpBy);
   }
 
   private void logSickness(Trouble now) {

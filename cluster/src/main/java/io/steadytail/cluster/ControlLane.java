@@ -15,7 +15,6 @@ import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Disk;
-import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Follow;
 import io.steadytail.protocol.map.MapDelta;
@@ -29,7 +28,6 @@ import io.steadytail.protocol.net.Rights;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,20 +122,6 @@ public final class ControlLane implements Receiver {
   public void onMoveDone(int partition, int epoch) {
     if (participant != null) {
       participant.condition().onMoveDone(partition, epoch);
-    }
-  }
-
-  /** Hears from a shard of a claim for the cluster's first change of role. */
-  public void keepRole(WriteGate claim, Runnable saved) {
-    if (participant != null) {
-      participant.role().keep(claim, saved);
-    }
-  }
-
-  /** Tells a shard the highest gate that the node has noted. */
-  public void recallRole(Consumer<WriteGate> done) {
-    if (participant != null) {
-      participant.role().recall(done);
     }
   }
 

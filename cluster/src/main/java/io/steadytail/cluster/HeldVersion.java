@@ -60,13 +60,13 @@ final class HeldVersion {
   /** Why this release can't follow a map, if so. */
   @Nullable String objectionTo(ClusterMap map) {
     int version = versionUnder(map);
-    return range.includes(version) ? null : misfit("the cluster", version);
+    return range.canRun(version) ? null : misfit("the cluster", version);
   }
 
   /** What to tell a node that asks to join over a link with these versions, if it can't. */
   @Nullable String objectionToJoining(VersionRange shared, ClusterMap map) {
     int version = versionUnder(map);
-    return shared.includes(version)
+    return shared.canRun(version)
         ? null
         : "the cluster is at version %d, and this node's release is too %s for that: run %s"
             .formatted(version, version > shared.newest() ? "old" : "new", Release.VERSION);

@@ -45,7 +45,6 @@ final class Participant {
   private final SavedFile<Identity> file;
   private final HeldMap maps;
   private final HeldVersion version;
-  private final HeldRole role;
   private final OwnDisk disk;
   private final LeaseKeeper lease;
   private final Condition condition;
@@ -76,8 +75,7 @@ final class Participant {
     lease =
         new LeaseKeeper(
             site.loop(), site.settings().lease(), self.id(), maps.current(), new LeaseHost());
-    role = new HeldRole(site);
-    condition = new Condition(site, maps, lease, seats, version, role);
+    condition = new Condition(site, maps, lease, seats, version);
     rollCall = new RollCall(site.loop(), self.id(), this::send, condition::note);
   }
 
@@ -110,10 +108,6 @@ final class Participant {
 
   LeaseKeeper lease() {
     return lease;
-  }
-
-  HeldRole role() {
-    return role;
   }
 
   Condition condition() {
@@ -191,7 +185,7 @@ final class Participant {
         }
       }
       case Control.Remove remove when !remove.relayed() -> {
-        tellLeader(new Control.Remove(remove.nodes(), remove.giveUp(), true));
+        tellLeader(new Control.Remove(remove.nodes(), remove.giveUp(), true, remove.off()));
         condition.report(false, link::send);
       }
       case Control.AskNumber ask when !ask.relayed() -> tellLeader(ask.forLeader());
@@ -232,14 +226,11 @@ final class Participant {
   }
 
   private void acceptLoss(Link link, Control.AcceptLoss loss) {
-    role.afterLoss(
-        loss.keepers().size() == maps.current().placements().size(),
-        gate -> {
-          site.node()
-              .acceptLoss(
-                  new LossOrder(loss.number(), loss.nodes(), loss.keepers(), loss.earlier(), gate));
-          condition.report(false, link::send);
-        });
+    site.node()
+        .acceptLoss(
+            new LossOrder(
+                loss.number(), loss.nodes(), loss.keepers(), loss.earlier(), loss.gate()));
+    condition.report(false, link::send);
   }
 
   private void onRoll(Roll roll, Consumer<Present> up) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.RedisClient;
 
 /** Sends the same bytes to a cluster and to a real redis-server, and expects the same back. */
@@ -130,7 +131,10 @@ class AgainstRedisTest {
 
   @Test
   void patternsMatchTheSameKeys() {
-    try (var ours = RedisClient.create(TestCluster.HOST, cluster.port);
+    // KEYS visits every partition in turn, which on busy cores can pass Jedis's default of 2 s.
+    var patient = DefaultJedisClientConfig.builder().socketTimeoutMillis(30_000).build();
+    var builder = RedisClient.builder().hostAndPort(TestCluster.HOST, cluster.port);
+    try (var ours = builder.clientConfig(patient).build();
         var theirs = RedisClient.create(TestCluster.HOST, cluster.sparePort)) {
       for (String key : List.of("", "a", "b", "c", "ab", "abc", "a*c", "a]", "a-", "^", "\\")) {
         ours.set("p:" + key, "v");

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -60,10 +62,39 @@ final class RandomCommands {
 
   private final Random random;
   private final List<String> shapes;
+  private final List<String> shapesOnSeveralKeys;
 
   RandomCommands(long seed) throws IOException {
     random = new Random(seed);
     shapes = RealServer.script("typed-shapes.txt");
+    shapesOnSeveralKeys = RealServer.script("several-keys-shapes.txt");
+  }
+
+  /** One command on keys that share a tag, or a transaction's. */
+  List<String> nextOnSeveralKeys() {
+    Supplier<String> command =
+        () -> {
+          String shape = pick(shapesOnSeveralKeys);
+          // A script has commas of its own, and no spaces.
+          int end = shape.startsWith("EVAL") ? shape.lastIndexOf('"') + 1 : shape.indexOf(' ');
+          List<String> parts = List.of(shape.substring(end + 1).split(" "));
+          return shape.substring(0, end) + " " + String.join(" ", wordsOf(parts));
+        };
+    if (random.nextInt(6) > 0) {
+      return List.of(command.get());
+    }
+    List<String> lines = new ArrayList<>();
+    if (random.nextBoolean()) {
+      String watched = word("K");
+      lines.add("WATCH " + word("K") + " " + watched);
+      lines.addAll(
+          pick(
+              List.of(List.of(), List.of("WATCH " + word("K")), List.of("SET " + watched + " 1"))));
+    }
+    lines.add("MULTI");
+    Stream.generate(command).limit(random.nextInt(8)).forEach(lines::add);
+    lines.add("EXEC");
+    return lines;
   }
 
   /** One command, or a transaction's. */
@@ -95,16 +126,28 @@ final class RandomCommands {
     return lines;
   }
 
+  /** Gives one key so many more members that it is kept in pages. */
+  List<String> padding() {
+    String family = pick(List.of("h", "s", "z", "l", "g"));
+    StringBuilder line = new StringBuilder();
+    for (int i = random.nextInt(40); i < 200; i++) {
+      String name = " padding-" + i;
+      line.append(
+          switch (family) {
+            case "h" -> name + " " + i;
+            case "s" -> name;
+            case "z" -> " " + random.nextInt(-3, 400) + name;
+            case "l" -> " 0" + name;
+            default -> " " + random.nextDouble(13, 14) + " " + random.nextDouble(52, 53) + name;
+          });
+    }
+    String verb = Map.of("h", "HSET", "s", "SADD", "g", "GEOADD").getOrDefault(family, "ZADD");
+    return List.of(verb + " " + family + random.nextInt(3) + line);
+  }
+
   private String fill(String shape, String key) {
     List<String> parts = List.of(shape.split(" "));
-    List<String> words = new ArrayList<>();
-    for (String part : parts.subList(2, parts.size())) {
-      String chosen = pick(List.of(part.split("\\|", -1)));
-      Stream.of(chosen.split(","))
-          .filter(word -> !word.isEmpty())
-          .map(this::word)
-          .forEach(words::add);
-    }
+    List<String> words = wordsOf(parts.subList(2, parts.size()));
     boolean keepsScoresEqual = shape.startsWith("l ZADD");
     if (random.nextInt(8) == 0
         && !words.isEmpty()
@@ -121,8 +164,22 @@ final class RandomCommands {
     return parts.get(1) + " " + key + " " + String.join(" ", words);
   }
 
+  private List<String> wordsOf(List<String> parts) {
+    List<String> words = new ArrayList<>();
+    for (String part : parts) {
+      String chosen = pick(List.of(part.split("\\|", -1)));
+      Stream.of(chosen.split(","))
+          .filter(word -> !word.isEmpty())
+          .map(this::word)
+          .forEach(words::add);
+    }
+    return words;
+  }
+
   private String word(String kind) {
     return switch (kind) {
+      case "K" -> word(pick(List.of("KS", "KT", "KZ")));
+      case "KS", "KT", "KZ", "KG" -> "{t}" + kind + random.nextInt(3);
       case "M" -> member();
       case "V" ->
           pick(

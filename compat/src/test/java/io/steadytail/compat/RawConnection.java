@@ -41,7 +41,7 @@ final class RawConnection implements Closeable {
       reply.append((char) next);
     }
     char type = reply.charAt(0);
-    if ("$=*%~".indexOf(type) >= 0) {
+    if ("$=*%~>".indexOf(type) >= 0) {
       int size = Integer.parseInt(reply.substring(1).strip());
       if (type == '$' || type == '=') {
         reply.append(new String(in.readNBytes(size < 0 ? 0 : size + 2), ISO_8859_1));

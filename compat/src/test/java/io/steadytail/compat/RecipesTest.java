@@ -24,12 +24,14 @@ class RecipesTest {
 
   @Test
   void recipesStayExactThroughAStopAndAKill(@TempDir Path dir) throws Exception {
-    String charge = manualsScriptOn("account:ada");
+    String charge = manualsScriptOn("{ada}:account");
+    String assign = manualsScriptOn("{mitte}:ride-of:ada");
     String changeState = manualsScriptOn("ride:7");
     try (var cluster = TestCluster.started(dir, 3);
         var lettuce = RedisClient.create("redis://" + cluster.seed());
         Driver ioredis =
-            ScriptDriver.open("node", "clients/recipes.js", cluster.port, changeState, charge)) {
+            ScriptDriver.open(
+                "node", "clients/recipes.js", cluster.port, changeState, charge, assign)) {
       var charging = CompletableFuture.runAsync(() -> chargeRides(lettuce, charge));
       awaitMoreRounds(ioredis, charging);
 
@@ -53,10 +55,10 @@ class RecipesTest {
   }
 
   private void chargeRides(RedisClient lettuce, String script) {
-    String[] account = {"account:bob"};
     try (var connection = lettuce.connect()) {
       while (!stopped) {
         try {
+          String[] account = {"{bob}:account", "{bob}:charged:ride-" + rides, "{bob}:outbox"};
           String cents =
               connection
                   .sync()
@@ -77,7 +79,7 @@ class RecipesTest {
   }
 
   private static String manualsScriptOn(String key) throws IOException {
-    return Pattern.compile("EVAL \"([^\"]+)\" 1 " + key)
+    return Pattern.compile("EVAL \"([^\"]+)\" \\d " + Pattern.quote(key))
         .matcher(Files.readString(Path.of("../docs/modelling.md")))
         .results()
         .findFirst()

@@ -12,8 +12,11 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Starts the folders that released versions left behind when all three nodes were killed: format 1
  * from 01d2cac (0.1.0), format 2 from fa83151, format 3 from b245f88, format 4 from 0.3.0, and
- * format 5 from 0.4.0 and from 0.5.0, by {@code compat/keep-release}. Their maps fix their ports.
+ * format 5 from 0.4.0, 0.5.0 and 0.6.0, by {@code compat/keep-release}. Their maps fix their ports.
  */
 class ReleasedDataTest {
   private static final String MAY_GO_BACK = "any node can go back to the older release";
@@ -85,6 +88,29 @@ class ReleasedDataTest {
     }
   }
 
+  /** Its logs have the entries of chains, a transaction, and collections in pages. */
+  @Test
+  void clusterVersion5KeepsItsPagesAndTransactions() throws Exception {
+    int port = 27690;
+    unpack(Path.of("releases", "0.6.0.zip"));
+    try (var cluster = new TestCluster(dir)) {
+      cluster.run("up").succeeded();
+      cluster.awaitHealthy();
+      checkConsumerAndContents(cluster, port);
+      checkPagesAndTransaction(port);
+    }
+  }
+
+  @Test
+  void aReleasedBackupOfAWideCollectionIsRestored() throws Exception {
+    unpack(Path.of("releases", "0.6.0.zip"));
+    try (var cluster = new TestCluster(dir.resolve("new"))) {
+      cluster.up("--set", "partitions=16");
+      cluster.run("restore", dir.resolve("full.backup"), dir.resolve("later.backup")).succeeded();
+      checkPagesAndTransaction(cluster.port);
+    }
+  }
+
   @Test
   void aReleasedChainOfBackupsIsRestored() throws Exception {
     unpack(Path.of("releases", "format-5.zip"));
@@ -126,6 +152,24 @@ class ReleasedDataTest {
     assertThat(redis(port, "hincrby driver:7 trips -1")).containsExactly("3");
   }
 
+  private static void checkPagesAndTransaction(int port) {
+    assertThat(redis(port, "hlen manual")).containsExactly("1200");
+    assertThat(redis(port, "hget manual page:0:0")).containsExactly("revised");
+    assertThat(redis(port, "hget manual page:11:99"))
+        .containsExactly(("0123456789".repeat(10) + "123456789").repeat(10));
+    assertThat(redis(port, "smembers fleet"))
+        .containsExactlyInAnyOrderElementsOf(numbered("car:", 1, 500));
+    assertThat(redis(port, "zrange queue 0 -2")).isEqualTo(numbered("rider:", 1, 500));
+    assertThat(redis(port, "zincrby queue 1 rider:0")).containsExactly("1001");
+    assertThat(redis(port, "mget {ada}:cents {ada}:draft {ada}:paid"))
+        .containsExactly("3750", "", "ride-7");
+    assertThat(redis(port, "rename {ada}:paid {ada}:draft")).containsExactly("OK");
+  }
+
+  private static List<String> numbered(String prefix, int from, int before) {
+    return IntStream.range(from, before).mapToObj(i -> prefix + i).toList();
+  }
+
   private static List<String> redis(int port, String command) {
     Object[] words = ("redis-cli -p " + port + " " + command).split(" ", -1);
     return Shell.run(words).succeeded().lines().toList();
@@ -152,17 +196,27 @@ class ReleasedDataTest {
   private void unpack(Path archive) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(archive);
         var files = Files.walk(zip.getPath(""))) {
-      // As 0.4.0 leaves the copies that it has adopted.
       for (Path file :
           files
               .filter(Files::isRegularFile)
-              .filter(each -> Stream.of("origin", "ledger", "beat").noneMatch(each::endsWith))
+              .filter(each -> Stream.of("ledger", "beat").noneMatch(each::endsWith))
+              .sorted(Comparator.comparing(each -> each.endsWith("origin")))
               .toList()) {
         Path copy = dir.resolve(file.toString());
         Files.createDirectories(copy.getParent());
-        Files.copy(file, copy);
+        if (file.endsWith("origin")) {
+          markAsOriginal(copy);
+        } else {
+          Files.copy(file, copy);
+        }
       }
     }
+  }
+
+  /** As the release that wrote the folder would have, here: the file holds its time of creation. */
+  private static void markAsOriginal(Path origin) throws IOException {
+    var made = (FileTime) Files.getAttribute(Files.createFile(origin), "creationTime");
+    Files.setLastModifiedTime(Files.writeString(origin, made.toMillis() + "\n"), made);
   }
 
   private static byte[] bytes(String text) {

@@ -17,6 +17,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,8 +33,12 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.redisson.Redisson;
+import org.redisson.RedissonReadLock;
 import org.redisson.api.RBucket;
 import org.redisson.api.RMap;
+import org.redisson.api.RMapCache;
+import org.redisson.api.RRateLimiter;
+import org.redisson.api.RateType;
 import org.redisson.api.RedissonClient;
 import org.redisson.config.Config;
 import org.springframework.data.redis.connection.lettuce.LettuceConnectionFactory;
@@ -115,9 +122,7 @@ class ScriptLibrariesTest {
 
   @Test
   void redissonHasBucketsAndMaps() {
-    var config = new Config();
-    config.useSingleServer().setAddress("redis://" + cluster.seed());
-    RedissonClient redisson = Redisson.create(config);
+    RedissonClient redisson = redisson();
     try {
       RBucket<String> bucket = redisson.getBucket("redisson:bucket");
       bucket.set("free");
@@ -136,27 +141,60 @@ class ScriptLibrariesTest {
       assertThat(map.expire(HOUR)).isTrue();
       assertThat(Map.copyOf(map)).isEqualTo(Map.of("ada", "busy", "cy", "free"));
       assertThat(map.delete()).isTrue();
+    } finally {
+      redisson.shutdown();
+    }
+  }
 
-      assertThatThrownBy(() -> redisson.getMapCache("redisson:cache").put("a", "b"))
-          .hasMessageContaining("several keys");
+  @Test
+  void redissonHasRateLimitersCachesAndLocksThatNobodyWaitsFor() throws Exception {
+    RedissonClient redisson = redisson();
+    try {
+      RRateLimiter limiter = redisson.getRateLimiter("redisson:limiter");
+      assertThat(limiter.trySetRate(RateType.OVERALL, 20, HOUR)).isTrue();
+      assertThat(IntStream.range(0, 60).parallel().filter(_ -> limiter.tryAcquire())).hasSize(20);
+      assertThat(limiter.availablePermits()).isZero();
+      assertThat(limiter.delete()).isTrue();
+
+      RMapCache<String, String> cache = redisson.getMapCache("redisson:cache");
+      assertThat(cache.put("ada", "free")).isNull();
+      assertThat(cache.put("ada", "busy", 1, TimeUnit.HOURS)).isEqualTo("free");
+      assertThat(cache.remainTimeToLive("ada")).isPositive();
+      assertThat(cache.putIfAbsent("bo", "free", 1, TimeUnit.HOURS, 1, TimeUnit.HOURS)).isNull();
+      assertThat(cache.replace("bo", "free", "busy")).isTrue();
+      assertThat(cache.fastPut("cy", "free", 50, TimeUnit.MILLISECONDS)).isTrue();
+      eventually(() -> assertThat(cache.containsKey("cy")).isFalse());
+      assertThat(cache.readAllMap()).isEqualTo(Map.of("ada", "busy", "bo", "busy"));
+      assertThat(Set.copyOf(cache.keySet())).containsOnly("ada", "bo");
+      assertThat(cache.remove("bo")).isEqualTo("busy");
+      assertThat(cache.delete()).isTrue();
+
       String name = "redisson:lock";
-      // This one takes any error for a second try by its holder.
-      assertThatThrownBy(redisson.getNonReentrantLock(name)::tryLock)
-          .isInstanceOf(IllegalMonitorStateException.class);
+      assertThatThrownBy(redisson.getFairLock(name)::tryLock).hasMessageContaining("no lists");
       for (Lock lock :
           List.of(
               redisson.getLock(name),
+              redisson.getNonReentrantLock(name),
               redisson.getSpinLock(name),
-              redisson.getFairLock(name),
               redisson.getFencedLock(name),
               redisson.getReadWriteLock(name).readLock(),
               redisson.getReadWriteLock(name).writeLock())) {
-        assertThatThrownBy(lock::tryLock).hasMessageContaining("several keys");
+        assertThat(lock.tryLock()).isTrue();
+        Lock rival =
+            lock instanceof RedissonReadLock ? redisson.getReadWriteLock(name).writeLock() : lock;
+        assertThat(CompletableFuture.supplyAsync(rival::tryLock).get()).isFalse();
+        lock.unlock();
         assertThat(redisson.getBucket(name).isExists()).isFalse();
       }
     } finally {
       redisson.shutdown();
     }
+  }
+
+  private RedissonClient redisson() {
+    var config = new Config();
+    config.useSingleServer().setAddress("redis://" + cluster.seed());
+    return Redisson.create(config);
   }
 
   @Test

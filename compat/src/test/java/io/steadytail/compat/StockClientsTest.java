@@ -40,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(OrderAnnotation.class)
 class StockClientsTest {
   private static final int SHARDS = 2;
-  private static final int SHARD_PORT_STEP = 600;
+  private static final int SHARD_PORT_STEP = 4;
   private static final Duration REFRESH = Duration.ofSeconds(1);
 
   private record Client(String name, boolean cluster, Driver driver) {

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,8 @@ class TypesAgainstValkeyTest {
       for (String type : List.of("hash", "set", "zset")) {
         assertThat(theirs.call("CONFIG SET " + type + "-max-listpack-value 1000"))
             .startsWith("+OK");
+        assertThat(theirs.call("CONFIG SET " + type + "-max-listpack-entries 1000"))
+            .startsWith("+OK");
       }
     }
   }
@@ -65,6 +68,25 @@ class TypesAgainstValkeyTest {
   void seededCommandsGetTheSameReplies(int protocol) throws IOException {
     var commands = new RandomCommands(SEED + protocol);
     compare(protocol, Stream.generate(commands::next).limit(STEPS).toList());
+  }
+
+  /** Commands that empty a key are common, so each is filled again every few steps. */
+  @Test
+  void collectionsInPagesGetTheSameReplies() throws IOException {
+    var commands = new RandomCommands(SEED + 4);
+    List<List<String>> steps = new ArrayList<>();
+    for (int step = 0; step < STEPS / 2; step++) {
+      steps.add(step % 10 == 0 ? commands.padding() : commands.next());
+    }
+    steps.add(List.of("FLUSHDB"));
+    compare(3, steps);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void soDoSeededCommandsOnSeveralKeys(int protocol) throws IOException {
+    var commands = new RandomCommands(SEED + protocol);
+    compare(protocol, Stream.generate(commands::nextOnSeveralKeys).limit(STEPS / 4).toList());
   }
 
   @ParameterizedTest

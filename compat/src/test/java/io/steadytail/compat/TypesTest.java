@@ -2,6 +2,7 @@ package io.steadytail.compat;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.client.ClientSettings;
@@ -9,10 +10,13 @@ import io.steadytail.client.Expiry;
 import io.steadytail.client.Geo;
 import io.steadytail.client.Hashes;
 import io.steadytail.client.Op;
+import io.steadytail.client.Operations.Watched;
 import io.steadytail.client.Sets;
 import io.steadytail.client.SortedSets;
 import io.steadytail.client.SteadytailClient;
+import io.steadytail.client.Transaction;
 import io.steadytail.client.WrongValueException;
+import io.steadytail.protocol.collection.KeysVerb;
 import io.steadytail.protocol.collection.Result;
 import io.steadytail.protocol.collection.Verb;
 import io.steadytail.testkit.process.Shell;
@@ -23,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -169,7 +174,9 @@ class TypesTest {
             "GET kept:h",
             "TTL kept:s",
             "ZCARD kept:cell",
-            "ZRANGE kept:cell 2000 2010");
+            "ZRANGE kept:cell 2000 2010",
+            "SCARD kept:many",
+            "SMISMEMBER kept:many m0 m65999 m66000");
     try (var redis = RealServer.start("redis-server", cluster.sparePort, dir);
         var source = new RawConnection(redis.port())) {
       String drivers =
@@ -186,13 +193,15 @@ class TypesTest {
       }
       try (var jedis = new Jedis(TestCluster.HOST, redis.port())) {
         jedis.sendCommand(Protocol.Command.GEOADD, ("kept:cell" + drivers).split(" "));
+        jedis.sadd(
+            "kept:many", IntStream.range(0, 66_000).mapToObj(i -> "m" + i).toArray(String[]::new));
         jedis.hset("kept:large", "field", "v".repeat(1 << 20));
       }
       assertThat(
               cluster
                   .run("import", "--overwrite", "redis://" + TestCluster.HOST + ":" + redis.port())
                   .failed())
-          .contains("Imported 4 keys", "kept:large");
+          .contains("Imported 5 keys", "kept:large");
       redis.compare(cluster.port, 2, reads);
 
       cluster.run("backup", dir.resolve("backup")).succeeded();
@@ -282,12 +291,51 @@ class TypesTest {
       assertThat(redisson.getSet("redisson:set").readAll()).containsExactly("a");
       assertThatThrownBy(() -> redisson.getList("redisson:list").add("a"))
           .hasMessageContaining("no lists");
-      assertThatThrownBy(() -> redisson.getTopic("redisson:topic").publish("a"))
-          .hasMessageContaining("no publish");
       assertThatThrownBy(() -> redisson.getRateLimiter("redisson:limit").tryAcquire())
           .hasMessageContaining("ERR");
     } finally {
       redisson.shutdown();
+    }
+  }
+
+  @Test
+  void aJavaTransactionChangesItsKeysTogetherOrNotAtAll() {
+    byte[] cents = b("{ada}:cents");
+    byte[] outbox = b("{ada}:outbox");
+    Transaction<Long> charge =
+        Hashes.put(b("ride-7"), b("1250")).at(outbox).then(Op.increment(-1250).at(cents));
+    Watched before = store.watch(cents);
+
+    assertThat(store.run(charge)).isEqualTo(-1250);
+    assertThat(store.run(charge.ifUnchanged(Map.of(cents, before)))).isEmpty();
+    assertThatThrownBy(() -> store.run(charge.then(Op.increment(1).at(outbox))))
+        .isInstanceOf(WrongValueException.class)
+        .hasMessageContaining("holds a hash");
+    assertThatThrownBy(() -> store.run(charge.then(Op.delete().at(b("{bob}:cents")))))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThat(store.run(charge.ifUnchanged(Map.of(cents, store.watch(cents))))).contains(-2500L);
+
+    store.run(Transaction.command(KeysVerb.RENAME, List.of(cents, b("{ada}:old")), List.of()));
+    assertThat(store.getAll(List.of(cents, b("{ada}:old"), outbox)))
+        .containsExactly(null, b("-2500"), null);
+    List<Object> both = store.run(Op.get().at(cents).with(Hashes.size().at(outbox), List::of));
+    assertThat(both).containsExactly(Optional.empty(), 1);
+  }
+
+  @Test
+  void aTransactionPastItsLimitChangesNothingButLargeValuesCanBeDeleted() throws IOException {
+    List<String> keys = List.of("{big}1", "{big}2", "{big}3");
+    keys.forEach(key -> store.put(b(key), new byte[1 << 20]));
+    store.put(b("{big}4"), new byte[4 << 20]);
+    try (var ours = new RawConnection(cluster.port)) {
+      assertThat(ours.call("RENAME {big}4 {big}5")).contains("1 MiB in each value");
+      ours.call("MULTI");
+      keys.forEach(key -> assertThatNoException().isThrownBy(() -> ours.call("PERSIST " + key)));
+      assertThat(ours.call("EXEC")).startsWith("-EXECABORT").contains("2 MiB");
+      assertThat(ours.call("RENAME {big}1 {big}2")).isEqualTo("+OK\r\n");
+      assertThat(store.getAll(List.of(b("{big}2"), b("{big}4"))).getLast()).hasSize(4 << 20);
+
+      assertThat(ours.call("DEL {big}1 {big}2 {big}3 {big}4 {big}5")).isEqualTo(":3\r\n");
     }
   }
 
@@ -301,7 +349,7 @@ class TypesTest {
         assertThat(ours.call("EXEC")).startsWith("-EXECABORT");
       }
       assertThat(ours.call("EXISTS one")).isEqualTo(":0\r\n");
-      assertThat(ours.call("SINTER one two")).contains("no atomic commands on several keys");
+      assertThat(ours.call("SINTER one two")).startsWith("-CROSSSLOT");
     }
   }
 

@@ -23,11 +23,17 @@ public final class ClusterVersion {
   /** Release 0.5.0: the corrected rules that a node of 0.4.0 can't safely run beside. */
   public static final int REVISED_RULES = 4;
 
-  /** The lowest that this release can run at. */
-  public static final int OLDEST = FIRST;
+  /** Release 0.6.0: every message, rule and format that a node of 0.5.0 can't safely ignore. */
+  public static final int RELEASE_0_6 = 5;
+
+  /**
+   * The lowest that this release's links can run at. For clusters that are still below it, see
+   * {@link VersionRange#canRun}.
+   */
+  public static final int OLDEST = REVISED_RULES;
 
   /** What {@code upgrade finish} raises a cluster of this release to. */
-  public static final int NEWEST = REVISED_RULES;
+  public static final int NEWEST = RELEASE_0_6;
 
   private ClusterVersion() {}
 }

@@ -8,5 +8,8 @@ public final class Limits {
   /** Of a value that a conditional write finds or leaves. It is stored again with the receipts. */
   public static final int MAX_CHANGED_VALUE_BYTES = 1 << 20;
 
+  /** Of a collection in pages, as one array would have it. */
+  public static final int MAX_PAGED_BYTES = 64 << 20;
+
   private Limits() {}
 }

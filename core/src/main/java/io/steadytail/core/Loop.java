@@ -1,5 +1,7 @@
 package io.steadytail.core;
 
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,6 +30,15 @@ public interface Loop {
   }
 
   RandomGenerator random();
+
+  /**
+   * A random number from outside the process. Clones of a process get different ones, though their
+   * {@link #random} is the same. It may cost a system call.
+   */
+  default long entropy() {
+    // Its other methods may draw on a buffer or a generator in the heap.
+    return ByteBuffer.wrap(SecureRandom.getSeed(Long.BYTES)).getLong();
+  }
 
   /**
    * Runs a task later, in order. On the loop itself, that is after the input that is already at
@@ -69,11 +80,6 @@ public interface Loop {
   /** The CPU time that its thread has used, which costs a system call. Zero if it can't tell. */
   default long workedNanos() {
     return 0;
-  }
-
-  /** Whether its code is still being compiled, after a start under load. Any thread may ask. */
-  default boolean isCold() {
-    return false;
   }
 
   /** A scheduled task. */

@@ -22,6 +22,16 @@ public final class Preload {
   private static final String SUFFIX = ".class";
   private static final Set<String> DONE = new HashSet<>();
 
+  /** The JDK's, which were seen to discard hot code when they came late. */
+  private static final List<String> RARE =
+      List.of(
+          "java.util.HashMap$TreeNode",
+          "java.util.concurrent.ConcurrentHashMap$CounterCell",
+          "java.util.concurrent.ConcurrentHashMap$TreeBin",
+          "java.util.concurrent.ConcurrentHashMap$TreeNode",
+          "java.util.concurrent.atomic.Striped64$Cell",
+          "jdk.internal.foreign.MappedMemorySegmentImpl");
+
   private Preload() {}
 
   public static void forClient() {
@@ -29,6 +39,7 @@ public final class Preload {
   }
 
   public static void forGateway() {
+    RARE.forEach(Preload::initialise);
     forClient();
     modules("redis");
   }

@@ -13,6 +13,9 @@ public record Version(long counter, long writer, long step) implements Comparabl
   /** Ranks below every written version. */
   public static final Version ABSENT = new Version(0, 0, 0);
 
+  /** A chain's results begin at this step, and rise by ranges of this size (S17). */
+  public static final long STEPS_PER_RANGE = 1L << 40;
+
   /** The version of the tombstone that replaces this one when it expires. */
   public Version expired() {
     return new Version(counter, writer, step | 1);
@@ -24,6 +27,11 @@ public record Version(long counter, long writer, long step) implements Comparabl
 
   public boolean isAtLeast(Version other) {
     return compareTo(other) >= 0;
+  }
+
+  /** Whether conditional writes alone have led to it from that one. */
+  public boolean follows(Version earlier) {
+    return counter == earlier.counter && writer == earlier.writer && step > earlier.step;
   }
 
   public Version orNewer(Version other) {

@@ -20,6 +20,19 @@ public record VersionRange(int oldest, int newest) {
     return version >= oldest && version <= newest;
   }
 
+  /**
+   * Whether a release with these versions can run a cluster, or open a folder, of that version.
+   *
+   * <p>Those below {@link ClusterVersion#REVISED_RULES} count as that one. No link leads to a
+   * release that lacks it, so such a node only seems down. And the rules that would harm one
+   * through a third node stay off until the upgrade is finished.
+   */
+  public boolean canRun(int clusterVersion) {
+    return includes(clusterVersion)
+        || (clusterVersion < ClusterVersion.REVISED_RULES
+            && includes(ClusterVersion.REVISED_RULES));
+  }
+
   /** Null if there are none. */
   public @Nullable VersionRange sharedWith(VersionRange other) {
     int low = Math.max(oldest, other.oldest);

@@ -7,7 +7,8 @@ import io.steadytail.core.Version;
 /**
  * What the index knows of a key, without touching the disk.
  *
- * @param valueBytes the value's length, or {@link #TOMBSTONE}
+ * @param valueBytes the value's length, or {@link #TOMBSTONE}. For one in pages, its length as
+ *     clients get it, but no more than a message can state
  */
 public record Entry(
     byte[] key, Version version, long expiresAtMillis, int valueBytes, ValueType type) {

@@ -4,6 +4,7 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.format.Change;
 import io.steadytail.engine.index.Entries;
 import io.steadytail.engine.index.Index;
+import io.steadytail.engine.index.Root;
 import io.steadytail.engine.log.StoredValue;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +102,7 @@ public final class Integrity {
             reached = entries.sequence(ref);
             if (entries.isDamaged(ref)) {
               found.add(entries.entry(ref, entries.key(ref)));
-              bytes += entries.valueBytes(ref);
+              bytes += found.getLast().valueBytes();
             }
             return true;
           }
@@ -114,8 +115,13 @@ public final class Integrity {
   public boolean isValueLost(int partition, byte[] key) {
     int ref = index.find(partition, key);
     return ref != Index.NONE
-        && entries.isDamaged(ref)
-        && parts.segments.isLost(entries.location(ref));
+        && (entries.type(ref).isPaged()
+            ? writes.paged.anyPiece(partition, key, this::isLost)
+            : isLost(ref));
+  }
+
+  private boolean isLost(int ref) {
+    return entries.isDamaged(ref) && parts.segments.isLost(entries.location(ref));
   }
 
   /** Removes one entry, whose value is lost. */
@@ -134,7 +140,13 @@ public final class Integrity {
         index.markDamaged(value.partition(), ref);
         parts.inspection.startIfDue();
       }
-      damageListener.valueDamaged(value.partition(), entries.key(ref));
+      if (Records.isPages(value.partition())) {
+        byte[] key = Root.ownerOf(entries.key(ref));
+        writes.paged.markIfDamaged(Records.owner(value.partition()), key);
+        damageListener.valueDamaged(Records.owner(value.partition()), key);
+      } else {
+        damageListener.valueDamaged(value.partition(), entries.key(ref));
+      }
     }
   }
 }

@@ -136,7 +136,7 @@ public final class LsmStore implements WritableStore, AutoCloseable {
     if (ref == Index.NONE) {
       return null;
     }
-    ByteBuffer cached = index.cached.lend(ref);
+    ByteBuffer cached = entries.type(ref).isPaged() ? null : index.cached.lend(ref);
     parts.device.counters.cacheHits += cached == null ? 0 : 1;
     return new Found(entries.entry(ref, key), cached);
   }
@@ -145,6 +145,10 @@ public final class LsmStore implements WritableStore, AutoCloseable {
   public void readValue(
       int partition, byte[] key, Work work, long deadlineNanos, Consumer<byte @Nullable []> done) {
     int ref = index.find(partition, key);
+    if (ref != Index.NONE && entries.type(ref).isPaged()) {
+      writes.paged.readWhole(partition, key, work, deadlineNanos, done);
+      return;
+    }
     byte[] value = ref == Index.NONE ? null : cached(ref, work);
     if (value != null || ref == Index.NONE || entries.valueBytes(ref) == Entry.TOMBSTONE) {
       done.accept(value);
@@ -161,6 +165,31 @@ public final class LsmStore implements WritableStore, AutoCloseable {
   @Override
   public Put putStandby(int partition, Item item, Work work) {
     return writes.put(partition, item, work, false);
+  }
+
+  @Override
+  public Put putStaged(Item item, Staging staging, Work work) {
+    return writes.putStaged(item, staging, work);
+  }
+
+  @Override
+  public Put putTogether(Group group, boolean admitted) {
+    return writes.putTogether(group, admitted);
+  }
+
+  @Override
+  public Put roomFor(int partition, List<Item> items) {
+    for (Item item : items) {
+      boolean newKey = writes.addsEntries(partition, item);
+      Put room =
+          index.isTooFullToEnlarge(partition, item, false)
+              ? Put.INDEX_FULL
+              : room(newKey, item.value() == null);
+      if (room != Put.ACCEPTED) {
+        return room;
+      }
+    }
+    return parts.space.admitsToLog(Group.valueBytesOf(items)) ? Put.ACCEPTED : Put.DISK_FULL;
   }
 
   @Override
@@ -245,6 +274,11 @@ public final class LsmStore implements WritableStore, AutoCloseable {
   @Override
   public Replication replication() {
     return replication;
+  }
+
+  @Override
+  public PagedValues paged() {
+    return writes.paged;
   }
 
   @Override

@@ -87,7 +87,7 @@ final class Parts {
         index.tally.values() - index.hidden.values(),
         index.tally.expiringValues() - index.hidden.expiringValues(),
         index.tally.tombstones() - index.hidden.tombstones(),
-        index.tally.liveBytes() - index.hidden.liveBytes(),
+        index.tally.liveBytes() - index.hidden.liveBytes() + index.paged.liveBytes(),
         segments.sizeBytes() + space.blankBytes() + runs.sizeBytes() + catalog.files.sizeBytes(),
         cleaner.excessBytes(),
         runs.tailBytes(),

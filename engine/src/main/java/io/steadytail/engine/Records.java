@@ -6,13 +6,18 @@ package io.steadytail.engine;
  * <p>A record is an item like any other, so it is stored, listed, copied, cleaned and purged by the
  * same calls, in the same log and sequence. Only a caller that names the hidden partition sees it.
  * Dropping a partition drops its records too.
+ *
+ * <p>A second hidden partition holds the pages of its {@link PagedValues}, and only the store names
+ * that one.
  */
 public final class Records {
   /** Ordinary partitions are numbered below this. */
   public static final int FIRST = 1 << 14;
 
-  /** Hidden ones are numbered below this. */
+  /** Those of records are numbered below this, and those of pages from here on. */
   public static final int END = 2 * FIRST;
+
+  public static final int END_OF_PAGES = 3 * FIRST;
 
   private Records() {}
 
@@ -22,11 +27,23 @@ public final class Records {
   }
 
   public static boolean isRecords(int partition) {
+    return partition >= FIRST && partition < END;
+  }
+
+  public static int pagesOf(int partition) {
+    return partition + END;
+  }
+
+  public static boolean isPages(int partition) {
+    return partition >= END;
+  }
+
+  public static boolean isHidden(int partition) {
     return partition >= FIRST;
   }
 
   /** The ordinary partition of a hidden one, or of itself. */
   public static int owner(int partition) {
-    return partition & ~FIRST;
+    return partition & (FIRST - 1);
   }
 }

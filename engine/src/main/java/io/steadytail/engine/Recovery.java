@@ -210,6 +210,7 @@ final class Recovery {
       catalog.lostKeys = true;
       catalog.voidOpenings();
       removeEntriesWithoutSegment();
+      new IncompleteValues(parts).drop();
     }
     catalog.beginOpening(device.loop.random().nextLong() | 1, parts.memtable.sequence());
     if (damagedFile == null) {

@@ -1,7 +1,6 @@
 package io.steadytail.engine;
 
 import io.steadytail.core.Invariant;
-import io.steadytail.core.Limits;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.format.Change;
 import io.steadytail.engine.format.ChangeCodec;
@@ -29,8 +28,6 @@ public final class Replication {
   public record Changes(List<Entry> entries, Position next, boolean last) {}
 
   private static final int MAX_PAGE_BYTES = 1 << 20;
-  private static final int MAX_REMOVAL_BYTES =
-      ChangeCodec.maxBytes(new Change.Remove(0, new byte[Limits.MAX_KEY_BYTES], 0));
 
   public final Digests digests;
 
@@ -56,6 +53,16 @@ public final class Replication {
   /** The end of durable history. */
   public Position head() {
     return parts.catalog.positionAt(parts.memtable.sequence());
+  }
+
+  /** Tells this opening of the store from every other. */
+  public long opening() {
+    return parts.catalog.opening();
+  }
+
+  /** Whether that opening came just before this one, and all that it acknowledged is here. */
+  public boolean continues(long opening) {
+    return parts.catalog.continues(opening);
   }
 
   /** A sum of hashes of a partition's durable versions. It has no salt, so it proves nothing. */
@@ -166,7 +173,15 @@ public final class Replication {
   public void addValue(int partition, byte[] key, BulkRead values) {
     int ref = index.find(partition, key);
     Invariant.check(ref != Index.NONE, "only held keys are read");
-    values.add(StoredValue.of(partition, entries, ref));
+    add(partition, ref, values);
+  }
+
+  private void add(int partition, int ref, BulkRead values) {
+    if (entries.type(ref).isPaged()) {
+      values.skip();
+    } else {
+      values.add(StoredValue.of(partition, entries, ref));
+    }
   }
 
   /**
@@ -188,7 +203,7 @@ public final class Replication {
                 return false;
               }
               bytes[0] += entries.valueBytes(ref);
-              values.add(StoredValue.of(partition, entries, ref));
+              add(partition, ref, values);
               return found.add(entries.entry(ref, entries.key(ref)));
             });
     return new Changes(found, last ? head() : parts.catalog.positionAt(reached[0]), last);
@@ -196,7 +211,10 @@ public final class Replication {
 
   public boolean isCached(int partition, byte[] key) {
     int ref = index.find(partition, key);
-    return ref != Index.NONE && index.cached.holds(ref);
+    return ref != Index.NONE
+        && (entries.type(ref).isPaged()
+            ? !writes.paged.anyPiece(partition, key, piece -> !index.cached.holds(piece))
+            : index.cached.holds(ref));
   }
 
   /** Whether a peer's value would find room, so that it is worth fetching. */
@@ -232,7 +250,7 @@ public final class Replication {
   }
 
   private int remove(int partition, int limit, Predicate<Entry> may, Consumer<IntPredicate> walk) {
-    var removals = new ArrayList<Change>();
+    var removals = new ArrayList<Change.Remove>();
     walk.accept(
         ref -> {
           if (removals.size() < limit && may.test(entries.entry(ref, entries.key(ref)))) {
@@ -250,8 +268,7 @@ public final class Replication {
    * that the log has in hand.
    */
   public int roomToPurge(int entries) {
-    long bytes = parts.supply.assuredLogBytes() - parts.log.pendingBytes();
-    return Math.clamp(bytes / MAX_REMOVAL_BYTES, 0, entries);
+    return writes.roomToRemove(entries);
   }
 
   /** Removes all of a partition's items and records, accepted ones too, but not its state. */
@@ -259,10 +276,18 @@ public final class Replication {
     writes.drop(partition);
   }
 
-  /** Saves a few hundred bytes about a partition, or removes them. It is never refused. */
+  /**
+   * Saves a few hundred bytes about a partition, or removes them. It is never refused. Numbers from
+   * {@link Records#END} on name no partition, and are the caller's to use.
+   */
   public void putState(int partition, byte @Nullable [] state) {
     Invariant.check(state == null || state.length <= ChangeCodec.MAX_STATE_BYTES, "small states");
     parts.log.append(new Change.State(partition, state), Work.FOREGROUND);
+  }
+
+  /** The durable states with numbers in a range, in order. */
+  public Map<Integer, byte[]> states(int from, int before) {
+    return parts.memtable.copyOfStates(from, before);
   }
 
   /** The last accepted loss that a partition's items are known not to have missed, or zero. */

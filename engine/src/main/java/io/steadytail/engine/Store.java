@@ -32,7 +32,7 @@ public interface Store {
 
   /**
    * Reads the value of the entry that {@link #get} shows now, even if it is replaced meanwhile.
-   * Only foreground reads fill the cache.
+   * Only foreground reads fill the cache. A value in pages comes as a whole patch.
    *
    * @param done gets null if the value is damaged, or the read could not start by the deadline
    */
@@ -58,6 +58,9 @@ public interface Store {
 
   /** Whether to admit a client's write. It says {@link Put#BUSY} well before a put does. */
   Put room(boolean newKey, boolean tombstone);
+
+  /** The same for the items of a {@link Group} that a client's request would make. */
+  Put roomFor(int partition, List<Item> items);
 
   /** Whether to admit a new key, beside admitted writes that may add so much to the index. */
   boolean hasRoomForKeysUnderWay(long bytes);
@@ -98,6 +101,8 @@ public interface Store {
   record Found(Entry entry, @Nullable ByteBuffer cached) {}
 
   Replication replication();
+
+  PagedValues paged();
 
   Integrity integrity();
 

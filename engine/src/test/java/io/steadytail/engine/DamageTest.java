@@ -56,7 +56,7 @@ class DamageTest {
 
     rig.store.integrity().acknowledgeLostKeys();
     rig.sync();
-    rig.highWater.set(noted);
+    rig.highWater.expect(noted);
     rig.powerCycle();
     assertThat(rig.store.integrity().hasLostKeys()).as("once that is saved").isFalse();
   }
@@ -64,7 +64,7 @@ class DamageTest {
   @Test
   void theHighWaterOfAnotherStoreSaysNothing() {
     rig.keepingHighWater().open().kill();
-    rig.highWater.set(new HighWater.Mark(rig.highWater.get().storeId() + 1, 1000));
+    rig.highWater.expect(new HighWater.Mark(rig.highWater.get().storeId() + 1, 1000));
 
     assertThat(rig.open().store.integrity().hasLostKeys()).isFalse();
   }
@@ -385,14 +385,6 @@ class DamageTest {
   }
 
   private void flipBitIn(String prefix, String text) {
-    int flipped = 0;
-    for (String name : files(prefix)) {
-      int at = new String(rig.disk.snapshot().files().get(name), ISO_8859_1).indexOf(text);
-      if (at >= 0) {
-        rig.disk.flipBit(name, 8L * at);
-        flipped++;
-      }
-    }
-    assertThat(flipped).isPositive();
+    rig.flipBitIn(prefix, text.getBytes(ISO_8859_1));
   }
 }

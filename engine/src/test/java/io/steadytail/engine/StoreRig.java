@@ -1,5 +1,6 @@
 package io.steadytail.engine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -183,6 +184,19 @@ final class StoreRig {
       place = page.nextPlace();
     }
     return all;
+  }
+
+  /** In each file with such a name that holds these bytes. */
+  void flipBitIn(String prefix, byte[] needle) {
+    int flipped = 0;
+    for (var file : disk.snapshot().files().entrySet()) {
+      int at = new String(file.getValue(), ISO_8859_1).indexOf(new String(needle, ISO_8859_1));
+      if (file.getKey().startsWith(prefix) && at >= 0) {
+        disk.flipBit(file.getKey(), 8L * at);
+        flipped++;
+      }
+    }
+    assertThat(flipped).isPositive();
   }
 
   void rest(int seconds) {

@@ -38,6 +38,7 @@ abstract class LocalRun {
               recorder,
               new Routes(
                   cluster::addresses,
+                  cluster::withdrawals,
                   gateways,
                   cluster.shardPortStep(),
                   cluster.signIn(),

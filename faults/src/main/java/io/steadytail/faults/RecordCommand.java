@@ -63,7 +63,7 @@ final class RecordCommand implements Callable<Integer> {
         var load =
             new Load(
                 recorder,
-                new Routes(() -> seeds, gateways, shardPortStep, SignIn.NONE, () -> true),
+                new Routes(() -> seeds, _ -> 0, gateways, shardPortStep, SignIn.NONE, () -> true),
                 clients.rate,
                 clients.seed)) {
       long end = recorder.now() + Duration.ofSeconds(seconds).toNanos();

@@ -10,6 +10,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** From the commit in {@code compat/previous-release} to this build, back, and forward for good. */
 class RollingUpgradeIT {
+  /**
+   * Unlike the nodes' usual collector, the serial one stops them for up to 350 ms as their classes
+   * and code grow. After 250 ms, a node is meant to refuse some of the writes that waited.
+   */
+  private static final String NO_FULL_GC = "-XX:MetaspaceSize=256m -XX:ReservedCodeCacheSize=512m";
+
   @Test
   void noRequestFailsAndEveryPromiseHolds(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws Exception {
@@ -25,8 +31,8 @@ class RollingUpgradeIT {
                 "--set=partitions=64")
             .redirectErrorStream(true);
     // On few cores, the optimising compilers of so many starting JVMs would take most of the time.
-    builder.environment().put("STEADYTAIL_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
-    builder.environment().put("STEADYTAIL_NODE_JVM", "-XX:+UseSerialGC");
+    builder.environment().put("STEADYTAIL_JAVA_OPTS", "-XX:TieredStopAtLevel=1 " + NO_FULL_GC);
+    builder.environment().put("STEADYTAIL_NODE_JVM", "-XX:+UseSerialGC -Xmn64m -Xms1g");
     Process run = builder.start();
     String output = run.inputReader().readAllAsString();
 

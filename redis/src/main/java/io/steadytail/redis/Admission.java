@@ -28,7 +28,7 @@ final class Admission {
   /** Every connection may hold this much of each kind, which spares most turns the books. */
   static final int UNCOUNTED_BYTES = 4 << 10;
 
-  /** 4,096 small keys: tens of milliseconds of a busy loop. */
+  /** 4,096 small keys, for a loop that waits for distant nodes or slow disks. */
   private static final long WORK_BYTES = 16 << 20;
 
   private static final long MEMORY_BYTES = 24 << 20;
@@ -62,6 +62,7 @@ final class Admission {
 
   private final Loop loop;
   private final Runnable onFull;
+  private final WorkShare share;
   private final Line work = new Line(WORK_BYTES);
 
   /** Writes that wait for slow disks leave half of the work to reads. */
@@ -103,6 +104,7 @@ final class Admission {
     this.loop = loop;
     this.onFull = onFull;
     quietUntilNanos = loop.nowNanos();
+    share = new WorkShare(loop, WORK_BYTES);
   }
 
   /** For a test of whether the lines move, which must not depend on how fast they do. */
@@ -120,6 +122,14 @@ final class Admission {
 
   long workBytes() {
     return work.heldBytes();
+  }
+
+  private boolean hasRoom(Line line) {
+    return line.freeBytes() > 0 && (!isForWork(line) || share.allowsMoreIn(line));
+  }
+
+  private boolean isForWork(@Nullable Line line) {
+    return line == work || line == writes;
   }
 
   private void beforeRefusing(String awaited) {
@@ -162,7 +172,7 @@ final class Admission {
     /** It is next in its line, where something has changed. */
     @Override
     public void run() {
-      if (line != null && (line == memory ? mayTake(wantedBytes) : line.freeBytes() > 0)) {
+      if (line != null && (line == memory ? mayTake(wantedBytes) : hasRoom(line))) {
         holder.wake();
       }
     }
@@ -213,13 +223,17 @@ final class Admission {
     }
 
     private boolean mayEnter(Line next, boolean hadTurn, boolean alone) {
-      return (next.freeBytes() > 0 && (hadTurn || next.isNext(this)))
-          || (alone && line == null && next.isHeldUnderTwiceItsLimit())
+      return (hasRoom(next) && (hadTurn || next.isNext(this)))
+          || (alone && line == null && next.isHeldUnder(2))
+          || (overdue && next.freeBytes() > 0 && !share.isFlooded())
           || await(next, 0);
     }
 
     @Override
     public void work(boolean writing, int moreBytes) {
+      if (moreBytes < 0) {
+        share.onFinished(-moreBytes);
+      }
       work.hold(moreBytes);
       if (writing) {
         writes.hold(moreBytes);
@@ -356,6 +370,9 @@ final class Admission {
     /** Whether it has waited too long, and must now refuse what waits. */
     boolean endTurn() {
       boolean refuse = stoppedThisTurn && overdue;
+      if (refuse && isForWork(line)) {
+        share.onRefusal(patienceNanos);
+      }
       if (refuse) {
         beforeRefusing(
             line == memory

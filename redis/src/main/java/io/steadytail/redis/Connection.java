@@ -94,7 +94,9 @@ final class Connection extends ChannelInboundHandlerAdapter
     this.walks = new WalkWatch(loop, pipeline, this::wake);
     this.window = pipeline.window();
     this.intake = new Intake(session, pipeline, ticket, new OutageWatch(maps, operations));
-    this.output = new Output(channel, loop, pipeline, ticket, stalls, this);
+    this.output = new Output(channel, loop, pipeline, session, ticket, stalls, this);
+    session.onMessages(this::wake);
+    pipeline.publishBy(session::publish);
     this.refusals = new Refusals(loop, socket, session, intake, pipeline, output, pace, this);
     this.staleWrites =
         new StaleWrites(channel, loop, guard, pulse, beat, intake, pipeline, this::wake);

@@ -22,8 +22,8 @@ final class Line {
     return limitBytes - heldBytes;
   }
 
-  boolean isHeldUnderTwiceItsLimit() {
-    return heldBytes < 2 * limitBytes;
+  boolean isHeldUnder(double timesItsLimit) {
+    return heldBytes < timesItsLimit * limitBytes;
   }
 
   int waiters() {

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.steadytail.core.Loop;
+import io.steadytail.redis.command.Session;
 import io.steadytail.redis.pipeline.Pipeline;
+import io.steadytail.redis.pubsub.Subscriptions;
 import io.steadytail.transport.ClientSocket;
 import io.steadytail.transport.LostClientWatch;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +23,7 @@ final class Output {
   private final Channel channel;
   private final Loop loop;
   private final Pipeline pipeline;
+  private final Session session;
   private final Admission.Ticket ticket;
   private final StallWatch stalls;
   private final Owner owner;
@@ -33,6 +36,7 @@ final class Output {
 
   private long unsentBytes;
   private boolean deaf;
+  private boolean stopped;
   private Loop.@Nullable Timer stuck;
 
   /** The connection. */
@@ -51,12 +55,14 @@ final class Output {
       Channel channel,
       Loop loop,
       Pipeline pipeline,
+      Session session,
       Admission.Ticket ticket,
       StallWatch stalls,
       Owner owner) {
     this.channel = channel;
     this.loop = loop;
     this.pipeline = pipeline;
+    this.session = session;
     this.ticket = ticket;
     this.stalls = stalls;
     this.owner = owner;
@@ -67,8 +73,38 @@ final class Output {
 
   /** Returns whether this turn must end in a {@link #flush}. */
   boolean sendReplies() {
+    Subscriptions messages = session.subscriptions();
+    if (messages == null) {
+      return send(takeReplies());
+    } else if (stopped) {
+      return false;
+    }
+    String ending =
+        session.hasLostItsUser() && messages.hasNews() ? "its user has changed" : messages.ending();
+    if (ending != null) {
+      owner.evict(ending);
+      return false;
+    }
+    boolean wrote = !messages.isMidMessage() && send(takeReplies());
+    if (canSendMessages(messages)) {
+      wrote |= send(messages.take(channel.alloc(), session.speaksResp3(), !session.hasEnded()));
+    }
+    return wrote;
+  }
+
+  private @Nullable ByteBuf takeReplies() {
     long roomBytes = awaitsSocket() ? 0 : MAX_UNSENT_BYTES - unsentBytes;
-    ByteBuf replies = pipeline.takeReplies(channel.alloc(), roomBytes);
+    return pipeline.takeReplies(channel.alloc(), roomBytes);
+  }
+
+  /** They wait in their inbox, where they take none of the memory that commands need. */
+  private boolean canSendMessages(Subscriptions messages) {
+    return unsentBytes < Subscriptions.SLICE_BYTES
+        && (messages.isMidMessage() || !pipeline.window().hasReplies())
+        && messages.hasNews();
+  }
+
+  private boolean send(@Nullable ByteBuf replies) {
     if (replies == null) {
       return false;
     } else if (pipeline.isUnheard()) {
@@ -131,6 +167,10 @@ final class Output {
   }
 
   boolean canSend() {
+    Subscriptions messages = session.subscriptions();
+    if (messages != null && (messages.isMidMessage() || canSendMessages(messages))) {
+      return canSendMessages(messages);
+    }
     return pipeline.window().hasReplies() && !awaitsSocket();
   }
 
@@ -186,5 +226,10 @@ final class Output {
   void stop() {
     watchReader(false);
     lostClient.stop();
+    stopped = true;
+    Subscriptions messages = session.subscriptions();
+    if (messages != null) {
+      messages.close();
+    }
   }
 }

@@ -100,7 +100,11 @@ public final class RedisFront {
                 part);
     nodePort = hosts.apply(new DealByNode());
     loop.execute(this::keepBeating);
-    loop.execute(absences::watch);
+  }
+
+  /** Call it once, on any thread. A loop may be busy for seconds as its process starts. */
+  public void beforePortOpens() {
+    pulse.beforePortOpens();
   }
 
   private void keepBeating() {

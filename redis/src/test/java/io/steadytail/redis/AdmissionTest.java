@@ -2,21 +2,29 @@ package io.steadytail.redis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimWorld;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
   private static final int MIB = 1 << 20;
 
   private final SimWorld world = new SimWorld(1);
-  private final Admission admission = new Admission(world.newLoop(), () -> {});
+  private final SimLoop loop = world.newLoop();
+  private final Admission admission = new Admission(loop, () -> {});
   private final SequencedSet<Writer> woken = new LinkedHashSet<>();
   private final List<Writer> admitted = new ArrayList<>();
+  private final Queue<Pipelining> running = new ArrayDeque<>();
   private final Admission.Ticket others = new Writer(0).ticket;
 
   @Test
@@ -49,6 +57,90 @@ class AdmissionTest {
     takeTurns();
 
     assertThat(admitted).containsAll(behindMemory).containsAll(behindReads);
+  }
+
+  @Test
+  void aLoopThatHasAQueueStartsLessThanOneThatWaitsForReplies() {
+    others.work(false, 3 * MIB);
+    List<Writer> waiting = arrive(3, 100);
+    assertThat(admitted).isEmpty();
+
+    loop.assumeNoQueue();
+    others.work(false, -4096);
+    takeTurns();
+
+    assertThat(admitted).containsAll(waiting);
+  }
+
+  @Test
+  void aLoopThatHasAQueueMayStartWhatItHasJustFinished() {
+    others.work(false, 12 * MIB);
+    others.work(false, -6 * MIB);
+    arrive(1, 100);
+    assertThat(admitted).isEmpty();
+
+    others.work(false, -MIB);
+    takeTurns();
+    assertThat(admitted).hasSize(1);
+
+    world.runFor(Duration.ofMillis(100));
+    assertThat(new Writer(0).ticket.mayWork(false, false)).isFalse();
+  }
+
+  @Test
+  void slowWritesLeaveRoomForReadsInALoopThatHasAQueue() {
+    others.work(true, MIB);
+
+    assertThat(new Writer(0).ticket.mayWork(true, false)).isFalse();
+    assertThat(new Writer(0).ticket.mayWork(false, false)).isTrue();
+  }
+
+  /** 1,000 commands a second on 256 connections, at a loop that is too cold to keep up. */
+  @ParameterizedTest
+  @ValueSource(ints = {400, 700, 1100, 1500})
+  void aStallRefusesNothingOfALightLoad(int stallMillis) {
+    List<Pipelining> crowd = Stream.generate(Pipelining::new).limit(256).toList();
+    for (int sent = 0; sent < stallMillis; sent++) {
+      crowd.get(sent % crowd.size()).send(1);
+      world.runFor(Duration.ofMillis(1));
+    }
+    serveFor(crowd, 100, 0);
+
+    assertThat(crowd).allMatch(each -> each.refused == 0, "none refused");
+    assertThat(crowd.stream().mapToInt(each -> each.served).sum()).isEqualTo(stallMillis);
+  }
+
+  @Test
+  void aFloodIsRefusedAndKeepsLittleInProgress() {
+    List<Pipelining> crowd = Stream.generate(Pipelining::new).limit(256).toList();
+    serveFor(crowd, 1000, 2);
+
+    for (int round = 0; round < 200; round++) {
+      serveFor(crowd, 10, 2);
+      // 250 keys in each 10 ms add up to 1,629 as they fade, and 256 commands may go alone.
+      assertThat(admission.workBytes() / 4096).as("keys").isLessThanOrEqualTo(1629 + 256);
+    }
+    assertThat(crowd).anyMatch(each -> each.refused > 0);
+  }
+
+  @Test
+  void aStallSoonAfterAFloodRefusesNothing() {
+    List<Pipelining> flood = Stream.generate(Pipelining::new).limit(256).toList();
+    serveFor(flood, 1000, 2);
+    serveFor(flood, 1500, 0);
+
+    aStallRefusesNothingOfALightLoad(1100);
+  }
+
+  /** In every 10 ms, each connection sends so many commands, and 250 in all end. */
+  private void serveFor(List<Pipelining> crowd, int millis, int eachSends) {
+    for (int passed = 0; passed < millis; passed += 10) {
+      crowd.forEach(each -> each.send(eachSends));
+      for (int ended = 0; ended < 250 && !running.isEmpty(); ended++) {
+        running.remove().finishOne();
+      }
+      world.runFor(Duration.ofMillis(10));
+    }
   }
 
   @Test
@@ -98,6 +190,52 @@ class AdmissionTest {
   private void takeTurns() {
     for (int turns = 0; turns < 1000 && !woken.isEmpty(); turns++) {
       woken.removeFirst().turn();
+    }
+  }
+
+  /** A connection that starts small reads as they arrive, and refuses them when told to. */
+  private final class Pipelining implements Admission.Holder {
+    private final Admission.Ticket ticket = admission.open(this);
+    private int waiting;
+    private int started;
+    int served;
+    int refused;
+
+    void send(int commands) {
+      waiting += commands;
+      wake();
+    }
+
+    void finishOne() {
+      served++;
+      ticket.work(false, -4096);
+    }
+
+    private void turn() {
+      for (; waiting > 0 && ticket.mayWork(false, started == served); waiting--) {
+        started++;
+        running.add(this);
+        ticket.work(false, 4096);
+      }
+      if (ticket.endTurn()) {
+        refused += waiting;
+        waiting = 0;
+      }
+    }
+
+    @Override
+    public void wake() {
+      loop.execute(this::turn);
+    }
+
+    @Override
+    public void shedInput() {
+      throw new AssertionError("it has no input");
+    }
+
+    @Override
+    public void evict(String why) {
+      throw new AssertionError(why);
     }
   }
 

@@ -3,6 +3,7 @@ package io.steadytail.redis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Limits;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Conditional writes and transactions, where they differ from Redis's. */
@@ -64,8 +66,26 @@ class ConditionalTest {
   @ValueSource(
       strings = {"SET b 1", "GET {a}b", "DEL a b", "CLIENT SETNAME x", "SET b 2 EX 0", "WATCH a"})
   void nothingIsAppliedOfATransactionThatCannotBeAtomic(String command) throws IOException {
+    server.stayAtTheLastRelease();
     assertThat(firstWords("MULTI", "SET a 1", command, "SET a 3", "EXEC", "CLIENT GETNAME"))
         .containsExactly("+OK", "+QUEUED", "-ERR", "+QUEUED", "-EXECABORT", "$-1");
+    assertThat(server.store.values).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SET b 1, -CROSSSLOT",
+    "GET b, -CROSSSLOT",
+    "DEL a b, -CROSSSLOT",
+    "CLIENT SETNAME x, -ERR",
+    "SET b 2 EX 0, -CROSSSLOT",
+    "WATCH a, -ERR"
+  })
+  void nothingIsAppliedOfATransactionThatLeavesItsSlot(String command, String error)
+      throws IOException {
+    server.runAt(ClusterVersion.NEWEST);
+    assertThat(firstWords("MULTI", "SET a 1", command, "SET a 3", "EXEC", "CLIENT GETNAME"))
+        .containsExactly("+OK", "+QUEUED", error, "+QUEUED", "-EXECABORT", "$-1");
     assertThat(server.store.values).isEmpty();
   }
 
@@ -108,10 +128,13 @@ class ConditionalTest {
     assertThat(server.store.values).isEmpty();
   }
 
-  @Test
-  void aTransactionIsBounded() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersion.OLDEST, ClusterVersion.NEWEST})
+  void aTransactionIsBounded(int version) throws IOException {
+    server.runAt(version);
+    int reads = version == ClusterVersion.NEWEST ? 1024 : 8;
     for (var limit :
-        List.of(Collections.nCopies(1024, "INCR a"), Collections.nCopies(8, "GET a"))) {
+        List.of(Collections.nCopies(1024, "INCR a"), Collections.nCopies(reads, "GET a"))) {
       client.call("MULTI");
       assertThat(client.pipeline(limit.toArray(String[]::new))).containsOnly("+QUEUED");
       assertThat(firstWords(limit.getFirst(), "EXEC")).containsExactly("-ERR", "-EXECABORT");

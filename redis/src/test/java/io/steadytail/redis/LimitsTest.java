@@ -260,7 +260,8 @@ class LimitsTest {
   @Test
   void writesThatReturnValuesAndFindNoQuorumHoldUpNeitherReadsNorTheirOwnErrors() throws Exception {
     List<TestServer.Client> sessions = stalledWritesThatReturnValues();
-    assertThat(client.call(("MGET" + " k".repeat(100)).split(" ")))
+    String keys = IntStream.range(0, 100).mapToObj(i -> " k" + i).collect(joining());
+    assertThat(client.call(("MGET" + keys).split(" ")))
         .isEqualTo(Collections.nCopies(100, "$-1").toString());
 
     for (int i = 0; i < 60; i++) {

@@ -4,6 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.client.Operations.Timed;
+import io.steadytail.client.Operations.Watched;
 import io.steadytail.client.quorum.ScanCursor;
 import io.steadytail.core.Loop;
 import io.steadytail.core.ValueType;
@@ -14,12 +20,16 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
+import io.steadytail.protocol.change.Sequence;
+import io.steadytail.protocol.change.Transactions;
 import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.redis.script.Workers;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +42,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** A store whose operations take effect after a random delay, so that concurrent ones race. */
+@SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole key.
 final class MemoryOperations implements Operations {
   static final int PARTITIONS = 64;
 
@@ -52,8 +63,6 @@ final class MemoryOperations implements Operations {
   final Set<String> refusedOnce = ConcurrentHashMap.newKeySet();
   final Set<String> promptKeys = ConcurrentHashMap.newKeySet();
   final Set<Integer> silentNodes = ConcurrentHashMap.newKeySet();
-  final Set<Integer> coldNodes = ConcurrentHashMap.newKeySet();
-  final Set<Integer> unheardNodes = ConcurrentHashMap.newKeySet();
 
   /** Their silence goes unnoticed until they are probed. */
   final Set<Integer> unaskedNodes = ConcurrentHashMap.newKeySet();
@@ -99,7 +108,7 @@ final class MemoryOperations implements Operations {
   @Override
   public Optional<Boolean> probe(int nodeId) {
     unaskedNodes.remove(nodeId);
-    return Optional.of(!coldNodes.contains(nodeId)).filter(_ -> !unheardNodes.contains(nodeId));
+    return Optional.of(true);
   }
 
   @Override
@@ -170,6 +179,10 @@ final class MemoryOperations implements Operations {
         key,
         outcome,
         () -> {
+          if (Transactions.isOne(commands)) {
+            transact(key, commands, Transactions.keysOf(key, commands), outcome);
+            return;
+          }
           Consumer<Commands.Applied> store =
               applied -> {
                 types.put(applied.result().value(), applied.result().type());
@@ -185,6 +198,35 @@ final class MemoryOperations implements Operations {
             store.accept(tried.changes() ? Answers.fitting(commands, base, tried) : tried);
           }
         });
+  }
+
+  private void transact(
+      byte[] first, List<Command> commands, Set<ByteBuffer> keys, Outcome<List<Answer>> outcome) {
+    Map<ByteBuffer, Content> bases = new HashMap<>();
+    keys.forEach(key -> bases.put(key, contentOf(key.array())));
+    Consumer<Commands.Applied> store =
+        applied -> {
+          if (keys.addAll(applied.missing())) {
+            transact(first, commands, keys, outcome);
+            return;
+          }
+          applied
+              .changed()
+              .forEach(
+                  (key, left) -> {
+                    types.put(left.value(), left.type());
+                    values.compute(text(key.array()), (_, _) -> left.value());
+                  });
+          outcome.succeeded(applied.answers());
+        };
+    var job = Interpreter.Job.of(first, commands, bases, 0);
+    if (!Transactions.watchesHold(first, commands, (_, _) -> watchesHold)) {
+      store.accept(Transactions.aborted(commands));
+    } else if (Commands.haveScript(commands)) {
+      scripts.run(job, loop, store);
+    } else {
+      store.accept(job.apply(Sequence.Scripts.NONE));
+    }
   }
 
   private void write(byte[] key, Outcome<?> outcome, Runnable effect) {

@@ -228,6 +228,10 @@ class OverloadTest {
 
   /** The first command passes the line, and the second shows whether the line has stopped. */
   private void awaitRefusal(String probe) throws Exception {
+    // A probe that ran while the crowd took the last of the room would leave its own place free.
+    while (server.fullReports.get() == 0) {
+      Thread.sleep(5);
+    }
     Client other = server.connect();
     while (!other.pipeline(probe, probe).getLast().startsWith("-REFUSED")) {
       Thread.sleep(5);

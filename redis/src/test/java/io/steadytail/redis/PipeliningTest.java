@@ -131,6 +131,7 @@ class PipeliningTest {
 
   @Test
   void nothingInATransactionAcrossKeysIsApplied() throws IOException {
+    server.stayAtTheLastRelease();
     assertThat(client.pipeline("MULTI", "SET a 1", "SET b 1", "EXEC", "GET a"))
         .map(reply -> reply.split(" ", 2)[0])
         .containsExactly("+OK", "+QUEUED", "-ERR", "-EXECABORT", "$-1");

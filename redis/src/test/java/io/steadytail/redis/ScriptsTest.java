@@ -6,6 +6,7 @@ import static java.util.Collections.frequency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
@@ -26,7 +27,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -35,7 +38,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a script can't do. Its replies are compared with Valkey's in {@code compat}. */
@@ -171,46 +173,53 @@ class ScriptsTest {
     }
   }
 
-  @Test
-  void whatRedisWouldRunAndWeCannotUndoesTheWholeScript() throws IOException {
-    assertChangesNothing("redis.pcall('set', 'other', 1)", "only one key");
-    assertChangesNothing("redis.pcall('del', KEYS[1], 'other')", "only one key");
-    assertChangesNothing("redis.pcall('publish', 'news', 1)", "no publish and subscribe");
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersion.OLDEST, ClusterVersion.NEWEST})
+  void whatRedisWouldRunAndWeCannotUndoesTheWholeScript(int version) throws IOException {
+    server.runAt(version);
+    boolean isUpgraded = version == ClusterVersion.NEWEST;
+    String otherKey = isUpgraded ? "only keys of the slot" : "only one key";
+    assertChangesNothing("redis.pcall('set', 'other', 1)", otherKey);
+    assertChangesNothing("redis.pcall('del', KEYS[1], 'other')", otherKey);
+    if (!isUpgraded) {
+      assertChangesNothing("redis.pcall('publish', 'news', 1)", "no publishing from scripts");
+    }
     assertChangesNothing("redis.call('move', KEYS[1], 1)", "no other databases");
     assertChangesNothing("redis.call('wait', 1, 0)", "not allowed from script");
     assertChangesNothing("redis.pcall('flushall')", "not allowed from script");
     assertChangesNothing("redis.pcall('append', KEYS[1], ('x'):rep(2^20))", "at most 1 MiB");
     assertChangesNothing("return ('x'):rep(2^21)", "over 2 MiB");
-    assertThat(client.call("EVAL", "return 1", "2", "k", "other")).contains("several keys");
+    assertThat(client.call("EVAL", "return 1", "2", "k", "other"))
+        .contains(isUpgraded ? "CROSSSLOT" : "several keys");
     assertThat(client.call("EVAL", "return redis.call('get', '')", "0")).contains("in KEYS");
     assertThat(client.call("EVAL", " ".repeat(300_000), "0")).contains("256 KiB");
     assertThat(client.call("EVAL", "", "1", "k", "a".repeat(2 << 20))).contains("2 MiB");
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          'georadius', KEYS[1], 0, 0, 5, 'km', 'store', 'other'           | several keys
-          'georadiusbymember', KEYS[1], 1, 5, 'km', 'storedist', 'other'  | several keys
-          'zrandmember', KEYS[1], -200000                                 | 131,070 items
-          'zscan', KEYS[1], 0, 'match', ('x'):rep(1025)                   | 1 KiB
-          'geosearch', KEYS[1], 'bypolygon', polygon(257)                 | 256 vertices
-          """)
-  void soDoesEachLimitOfACollectionsCommand(String words, String cause) throws IOException {
-    String script =
+  @ValueSource(ints = {ClusterVersion.OLDEST, ClusterVersion.NEWEST})
+  void soDoesEachLimitOfACollectionsCommand(int version) throws IOException {
+    server.runAt(version);
+    String otherKey = version == ClusterVersion.NEWEST ? "only keys of the slot" : "several keys";
+    String setUp =
         """
         local function polygon(corners)
           local words = {corners}
           for i = 1, 2 * corners do words[i + 1] = 0 end
           return unpack(words)
         end
-        redis.call('del', KEYS[1]) redis.call('geoadd', KEYS[1], 0, 0, 1) redis.pcall(%s)
-        """
-            .formatted(words);
-    assertChangesNothing(script, cause);
+        redis.call('del', KEYS[1]) redis.call('geoadd', KEYS[1], 0, 0, 1)
+        """;
+    var causes =
+        Map.of(
+            "'georadius', KEYS[1], 0, 0, 5, 'km', 'store', 'other'", otherKey,
+            "'georadiusbymember', KEYS[1], 1, 5, 'km', 'storedist', 'other'", otherKey,
+            "'zrandmember', KEYS[1], -200000", "131,070 items",
+            "'zscan', KEYS[1], 0, 'match', ('x'):rep(1025)", "1 KiB",
+            "'geosearch', KEYS[1], 'bypolygon', polygon(257)", "256 vertices");
+    for (var words : new TreeMap<>(causes).entrySet()) {
+      assertChangesNothing(setUp + "redis.pcall(" + words.getKey() + ")", words.getValue());
+    }
   }
 
   @Test

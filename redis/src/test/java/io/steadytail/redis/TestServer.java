@@ -105,12 +105,21 @@ final class TestServer implements AutoCloseable {
     return withNodes(0);
   }
 
-  /** Node {@code n} is at {@code host<n>}. A later map must have more nodes. */
-  TestServer withNodes(int nodes) {
-    return withNodesAtVersion(nodes, ClusterVersion.NEWEST);
+  /** Its cluster has yet to finish the upgrade that brings transactions on several keys. */
+  void stayAtTheLastRelease() {
+    runAt(ClusterVersion.REVISED_RULES);
   }
 
-  TestServer withNodesAtVersion(int nodes, int clusterVersion) {
+  void runAt(int clusterVersion) {
+    offerMap(1, clusterVersion);
+  }
+
+  /** Node {@code n} is at {@code host<n>}. A later map must have more nodes. */
+  TestServer withNodes(int nodes) {
+    return offerMap(nodes, ClusterVersion.NEWEST);
+  }
+
+  private TestServer offerMap(int nodes, int clusterVersion) {
     int holders = Math.max(3, nodes);
     var members = new TreeMap<Integer, Member>();
     for (int id = 1; id <= nodes; id++) {
@@ -122,8 +131,7 @@ final class TestServer implements AutoCloseable {
             .map(ids -> Placement.stable(1, ids.toList()))
             .toList();
     MapHeader header = MapHeader.EMPTY.withClusterVersion(clusterVersion);
-    int version = clusterVersion == ClusterVersion.NEWEST ? 1 + nodes : nodes;
-    var map = new ClusterMap(new UUID(1, 1), version, members, placements, header);
+    var map = new ClusterMap(new UUID(1, 1), 1 + nodes, members, placements, header);
     return onLoop(
         () -> {
           maps.offer(map);

@@ -1,6 +1,7 @@
 package io.steadytail.replica;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
@@ -9,6 +10,7 @@ import io.steadytail.engine.Integrity;
 import io.steadytail.engine.Store;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.paged.PartCopies;
 import io.steadytail.replica.partition.Ingest;
 import io.steadytail.replica.partition.ItemSource;
 import io.steadytail.replica.partition.Partition;
@@ -142,13 +144,16 @@ final class Healing {
     }
     int source = sources.getFirst();
     List<byte[]> keys = batch.left.stream().map(Entry::key).toList();
-    Body fetch =
-        isAtRecords()
-            ? new Body.FetchRecords(keys, Work.REPAIR)
-            : new Body.Fetch(keys, Work.REPAIR);
+    PartCopies.Source peer = (body, heard) -> partition.call(source, body, heard);
     Consumer<@Nullable Exchange> answered =
         answer -> hear(batch, source, answer, () -> ask(batch, sources.subList(1, sources.size())));
-    paced(batch, () -> partition.call(source, fetch, answered));
+    paced(
+        batch,
+        isAtRecords()
+            ? () -> peer.call(new Body.FetchRecords(keys, Work.REPAIR), answered)
+            : () ->
+                partition.copies.fetch(
+                    peer, new Body.Fetch(keys, Work.REPAIR), _ -> true, answered));
   }
 
   /** A kept copy serves no records, since none of them holds an acknowledged write. */
@@ -168,13 +173,14 @@ final class Healing {
       return;
     }
     int keeper = keepers.getFirst();
-    Body fetch = new Body.Fetch(batch.left.stream().map(Entry::key).toList(), Work.REPAIR);
+    var fetch = new Body.Fetch(batch.left.stream().map(Entry::key).toList(), Work.REPAIR);
     Consumer<@Nullable Exchange> answered =
         answer -> {
           hearKeeper(batch, keeper, answer);
           askKeepers(batch, keepers.subList(1, keepers.size()));
         };
-    paced(batch, () -> partition.callKeeper(keeper, fetch, answered));
+    PartCopies.Source kept = (body, heard) -> partition.callKeeper(keeper, body, heard);
+    paced(batch, () -> partition.copies.fetch(kept, fetch, this::countsHere, answered));
   }
 
   /** Takes only the very versions that count here already, so no old copy can change a key. */
@@ -187,10 +193,14 @@ final class Healing {
       batch.unsure.add(keeper);
     }
     for (Item item : kept.items()) {
-      if (item.version().equals(store.newestAccepted(place, item.key()))) {
+      if (countsHere(item)) {
         take(batch, new KeyCopy(item, null), new ItemSource.Copy(answer.standing()));
       }
     }
+  }
+
+  private boolean countsHere(Item item) {
+    return item.version().equals(store.newestAccepted(place, item.key()));
   }
 
   private void paced(Batch batch, Runnable fetch) {
@@ -261,6 +271,10 @@ final class Healing {
       return;
     }
     Entry entry = batch.left.get(next);
+    if (entry.type().isPaged() && entry.valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES) {
+      rereadOwn(batch, next + 1); // No batch could hold it.
+      return;
+    }
     store.readValue(
         place,
         entry.key(),

@@ -170,6 +170,9 @@ final class Holding {
   }
 
   void whenSaved(Runnable task) {
+    if (replica != null) {
+      replica.partition.saveIfChanged();
+    }
     if (savesInFlight > 0 || (replica != null && replica.partition.isSaving())) {
       shard.store().whenDurable(() -> whenSaved(task));
     } else {

@@ -2,6 +2,7 @@ package io.steadytail.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.feed.WriteGate;
@@ -129,11 +130,8 @@ final class Holdings implements Holding.Register, Desk.Partitions {
 
   void acceptLoss(LossOrder order) {
     long mark = AcceptedLoss.markOf(order.number());
-    gateAtLoss =
-        Watermarks.of(
-            all.stream()
-                .map(each -> each.partition.gate())
-                .reduce(gateAtLoss.gate().orLater(order.gate()), WriteGate::orLater));
+    WriteGate own = gates().reduce(gateAtLoss.gate(), WriteGate::orLater);
+    gateAtLoss = Watermarks.of(order.gate() == null ? own.afterLoss() : own.orLater(order.gate()));
     boolean namesSelf = order.nodes().contains(shard.self());
     order
         .keepers()
@@ -149,6 +147,14 @@ final class Holdings implements Holding.Register, Desk.Partitions {
               }
               accepted.put(partition, word);
             });
+  }
+
+  /** A copy that is set aside is from a history that the cluster has left. */
+  Stream<WriteGate> gates() {
+    return all.stream()
+        .map(replica -> replica.partition)
+        .filter(partition -> !partition.state.isSetAside())
+        .map(Partition::gate);
   }
 
   private List<Integer> removedOf(LossOrder order) {
@@ -287,6 +293,10 @@ final class Holdings implements Holding.Register, Desk.Partitions {
 
   private void recover(Provenance files) {
     boolean damaged = store.integrity().hasLostKeys();
+    boolean isCurrent =
+        files == Provenance.CURRENT
+            && !damaged
+            && map.clusterVersion() >= ClusterVersion.RELEASE_0_6;
     for (int partition = shardIndex; partition < byPartition.length; partition += shardCount) {
       byte[] saved = store.replication().recoveredStates().get(partition);
       if (damaged && store.size(Records.of(partition)).values() > 0) {
@@ -296,7 +306,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
       Placement mapped = map.placements().get(partition);
       if (saved != null) {
         PartitionState state = PartitionState.decode(saved);
-        state.markRestarted();
+        state.noteStart(store.replication(), isCurrent);
         if (damaged) {
           state.markLostKeys();
         }

@@ -5,6 +5,7 @@ import io.steadytail.replica.peer.AcceptedLoss;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator has accepted (R11).
@@ -14,14 +15,14 @@ import java.util.Set;
  * @param keepers for each partition in the cost that the operator saw, the nodes whose copies must
  *     be used, members or not. No other partition is covered
  * @param earlier the last loss of each of those partitions that has had one
- * @param gate the node's own record of the cluster's role (R16)
+ * @param gate the cluster's, for those partitions to go on with (R16). Null if it is not known
  */
 public record LossOrder(
     int number,
     Set<Integer> nodes,
     Map<Integer, List<Integer>> keepers,
     Map<Integer, AcceptedLoss> earlier,
-    WriteGate gate) {
+    @Nullable WriteGate gate) {
   public LossOrder(
       int number,
       Set<Integer> nodes,

@@ -67,14 +67,23 @@ final class OwnFitness {
   private void examine(List<Replica> replicas) {
     Trouble now = shard.store().trouble();
     // A full index still takes copies for a while, and is of more use with a vote than without.
-    if (now == Trouble.INDEX_FULL
-        && sickness != now
-        && (shard.store().replication().hasRoomForCopy(true)
-            || replicas.stream().noneMatch(replica -> replica.partition.isStarved()))) {
+    if (now == Trouble.INDEX_FULL && keepsUp(replicas)) {
       now = Trouble.NONE;
     }
     sickness = now;
     shard.peers().setOwnFitness(fitness());
+  }
+
+  /**
+   * A shard that has stepped aside needs more to return, or it would come and go. It must return
+   * once it has all, since only two well members leave out a third that holds up their purge.
+   */
+  private boolean keepsUp(List<Replica> replicas) {
+    boolean hasRoom = shard.store().replication().hasRoomForCopy(true);
+    boolean lacksNothing = replicas.stream().noneMatch(replica -> replica.partition.isStarved());
+    return sickness == Trouble.INDEX_FULL
+        ? hasRoom && lacksNothing && replicas.stream().allMatch(each -> each.partition.isWhole())
+        : hasRoom || lacksNothing;
   }
 
   private Fitness fitness() {

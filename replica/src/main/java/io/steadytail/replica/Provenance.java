@@ -5,6 +5,9 @@ public enum Provenance {
   /** The node wrote them, or has already saved that they were copied. */
   OWN,
 
+  /** The same, and an operator has promised that its volume is never put back to a snapshot. */
+  CURRENT,
+
   /** They were copied here, and may be old. */
   COPIED,
 

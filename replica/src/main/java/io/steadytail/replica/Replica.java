@@ -61,9 +61,11 @@ final class Replica {
     this.lapse = new Lapse(partition, repair.lastPulled());
     this.expiry = new ExpirySweep(partition);
     this.rest = new Rest(partition, lastShown);
+    partition.slots.pullWith(this::pullSoon);
   }
 
   void tick() {
+    partition.saveIfChanged();
     if (rest.lasts()) {
       return;
     }
@@ -95,6 +97,11 @@ final class Replica {
     }
   }
 
+  private void pullSoon() {
+    rest.end();
+    repair.hurry();
+  }
+
   boolean isWorthDelayingAStop() {
     return seal.isWorthAwaiting() || farewell.isWorthAwaiting();
   }
@@ -124,7 +131,6 @@ final class Replica {
     } else if (isNewcomer) {
       state.markBad();
     }
-    partition.save();
     partition.spreadNews();
     // Within one fence, epochs only rise.
     boolean fell = next.epoch() <= last.epoch();
@@ -178,6 +184,7 @@ final class Replica {
       checkForRollback(peer.cursor(), peer.presence().pulsesHeard());
     }
     state.noteReservedBy(from, peer);
+    partition.incarnation.checkContinuity(from, peer);
     if (peer.reserved() > state.reserved()) {
       state.reserve(peer.reserved());
       partition.save();
@@ -208,7 +215,7 @@ final class Replica {
   }
 
   private boolean hasItems() {
-    return Holdings.hasItems(partition.shard.store(), partition.id);
+    return Holdings.hasItems(partition.shard.store(), partition.id) || partition.slots.haveBegun();
   }
 
   private void learnIncarnations(Standing peer, boolean withFences) {

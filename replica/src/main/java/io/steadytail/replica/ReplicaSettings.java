@@ -1,6 +1,7 @@
 package io.steadytail.replica;
 
 import io.steadytail.protocol.change.Interpreter;
+import io.steadytail.protocol.collection.Paging;
 import java.time.Duration;
 
 /**
@@ -19,6 +20,7 @@ import java.time.Duration;
  * @param reservationBytes the heap for a shard's open reservations, and again for stranded ones
  * @param pulseInterval how often a shard saves a pulse, by which peers tell the age of its disk
  * @param interpreter runs the scripts of the rounds that it proposes
+ * @param paging how the changes that it runs divide a large collection
  */
 public record ReplicaSettings(
     Duration pingInterval,
@@ -33,7 +35,8 @@ public record ReplicaSettings(
     int receipts,
     int reservationBytes,
     Duration pulseInterval,
-    Interpreter interpreter) {
+    Interpreter interpreter,
+    Paging paging) {
 
   /** With room for some 80,000 reservations of each kind. */
   public ReplicaSettings(
@@ -60,22 +63,28 @@ public record ReplicaSettings(
         receipts,
         16 << 20,
         repairInterval.multipliedBy(2),
-        Interpreter.NONE);
+        Interpreter.NONE,
+        Paging.DEFAULT);
   }
 
   public ReplicaSettings withReservationBytes(int bytes) {
-    return with(bytes, pulseInterval, interpreter);
+    return with(bytes, pulseInterval, interpreter, paging);
   }
 
   public ReplicaSettings withPulseInterval(Duration interval) {
-    return with(reservationBytes, interval, interpreter);
+    return with(reservationBytes, interval, interpreter, paging);
   }
 
   public ReplicaSettings withInterpreter(Interpreter scripts) {
-    return with(reservationBytes, pulseInterval, scripts);
+    return with(reservationBytes, pulseInterval, scripts, paging);
   }
 
-  private ReplicaSettings with(int bytes, Duration betweenPulses, Interpreter scripts) {
+  public ReplicaSettings withPaging(Paging pages) {
+    return with(reservationBytes, pulseInterval, interpreter, pages);
+  }
+
+  private ReplicaSettings with(
+      int bytes, Duration betweenPulses, Interpreter scripts, Paging pages) {
     return new ReplicaSettings(
         pingInterval,
         retryInterval,
@@ -89,7 +98,8 @@ public record ReplicaSettings(
         receipts,
         bytes,
         betweenPulses,
-        scripts);
+        scripts,
+        pages);
   }
 
   public static ReplicaSettings defaults() {

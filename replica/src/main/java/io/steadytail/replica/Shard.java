@@ -7,7 +7,6 @@ import io.steadytail.engine.Store;
 import io.steadytail.engine.WritableStore;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.Mirrored;
-import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
@@ -18,7 +17,6 @@ import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.catchup.Source;
-import io.steadytail.replica.change.Rounds;
 import io.steadytail.replica.feed.FeedDesk;
 import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
@@ -32,7 +30,7 @@ import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Peers;
-import io.steadytail.replica.peer.Watermarks;
+import io.steadytail.replica.serve.Changes;
 import io.steadytail.replica.serve.Desk;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +47,7 @@ public final class Shard implements ShardReplicas, Receiver {
 
   private final int shardIndex;
   private final ShardContext shard;
-  private final Rounds rounds;
+  private final Changes changes;
   private final Desk desk;
   private final FeedDesk feed;
   private final Source source;
@@ -87,8 +85,8 @@ public final class Shard implements ShardReplicas, Receiver {
             () -> moves.superseded(disk));
     this.shardIndex = shardIndex;
     this.shard = ShardContext.of(nodeId, disk, loop, store, pacer, settings, peers, moves);
-    this.rounds = new Rounds(shard);
-    this.desk = new Desk(shard, rounds);
+    this.changes = new Changes(shard);
+    this.desk = new Desk(shard, changes);
     this.feed = new FeedDesk(shard);
     this.source = new Source(shard);
     this.healer = new Healer(shard);
@@ -106,16 +104,7 @@ public final class Shard implements ShardReplicas, Receiver {
   /** Call it before any map, to save what is known of the disk's files (R4). */
   public void recover(ClusterMap map, Provenance provenance, Runnable durable) {
     files = provenance;
-    if (provenance == Provenance.COPIED) {
-      recover(map, WriteGate.FIRST, durable);
-    } else {
-      // They may go on with no order of a loss, which would bring the node's own gate (R16).
-      shard.moves().recallRole(noted -> shard.loop().execute(() -> recover(map, noted, durable)));
-    }
-  }
-
-  private void recover(ClusterMap map, WriteGate noted, Runnable durable) {
-    holdings(map).all().forEach(replica -> replica.partition.inherit(Watermarks.of(noted)));
+    holdings(map);
     shard.store().whenDurable(durable);
   }
 
@@ -161,6 +150,9 @@ public final class Shard implements ShardReplicas, Receiver {
     for (int partition = 0; partition < partitionCount; partition++) {
       offered(partition).addTo(inventory, losses.getOrDefault(partition, AcceptedLoss.NONE));
     }
+    if (holdings != null && !retired) {
+      holdings.gates().forEach(inventory.gates()::add);
+    }
     return inventory;
   }
 
@@ -193,6 +185,7 @@ public final class Shard implements ShardReplicas, Receiver {
         sweep.alone,
         sweep.contact,
         behind,
+        sweep.heldUpBy,
         holdings == null ? List.of() : holdings.disputes(),
         sweep.values,
         sweep.tombstones,
@@ -268,7 +261,10 @@ public final class Shard implements ShardReplicas, Receiver {
   }
 
   private void onHoldersMessage(Link link, Holdings held, PeerMessage message) {
-    if (message instanceof PeerMessage.Claim claim) {
+    if (message instanceof PeerMessage.ToChain call) {
+      boolean isHere = call.partition() >= 0 && held.isOfThisShard(call.partition());
+      changes.chains.serve(link, isHere ? held.partitionAt(call.partition()) : null, call);
+    } else if (message instanceof PeerMessage.Claim claim) {
       link.send(shard.peers().judge(claim));
     } else if (message instanceof PeerMessage.AskSums(long call, List<Integer> partitions)) {
       link.send(new PeerMessage.Sums(call, partitions.stream().map(held::sumOf).toList()));
@@ -278,7 +274,7 @@ public final class Shard implements ShardReplicas, Receiver {
       }
       Replica replica = held.learn(call);
       if (replica != null && call.body() instanceof Body.Step step && admits(replica, step)) {
-        rounds.serve(link, replica.partition, call, step);
+        changes.rounds.serve(link, replica.partition, call, step);
       } else if (replica != null && !replica.partition.proxy.admits(call)) {
         putOff(link, replica.partition, call);
       } else if (replica != null) {
@@ -319,6 +315,10 @@ public final class Shard implements ShardReplicas, Receiver {
       link.send(new PeerMessage.Displaced(life, peer.endpoint().address()));
     }
     return finding == Finding.ADMITTED;
+  }
+
+  @Nullable Partition partitionAt(int id) {
+    return holdings == null ? null : holdings.partitionAt(id);
   }
 
   private Holdings holdings(ClusterMap map) {
@@ -365,7 +365,7 @@ public final class Shard implements ShardReplicas, Receiver {
 
       replicas.get(i).tick();
       healer.tend(replicas.get(i));
-      rounds.tick(replicas.get(i).partition);
+      changes.tick(replicas.get(i).partition);
     }
     if (slice == 0) {
       fitness.tick(replicas);

@@ -1,6 +1,5 @@
 package io.steadytail.replica;
 
-import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.peer.AcceptedLoss;
@@ -38,8 +37,8 @@ public interface ShardReplicas {
   Map<Integer, Placement> placements();
 
   /**
-   * Hears how this node fares as a newcomer (R6), which is repeated until the placement changes, if
-   * its part has moved to another process, and of the cluster's first role.
+   * Hears how this node fares as a newcomer (R6), which is repeated until the placement changes,
+   * and if its part has moved to another process.
    */
   interface MoveListener {
     /** The bulk copy of this {@code COPYING} epoch is done, so the map may swap. */
@@ -50,11 +49,5 @@ public interface ShardReplicas {
 
     /** A process on that disk has taken over the node's id, so this one must end (R10). */
     void superseded(long disk);
-
-    /** Saves, apart from the data, that roles are in use (R16). It may answer on any thread. */
-    void keepRole(WriteGate claim, Runnable saved);
-
-    /** Asks for the highest gate that is saved apart from the data. It may answer on any thread. */
-    void recallRole(Consumer<WriteGate> done);
   }
 }

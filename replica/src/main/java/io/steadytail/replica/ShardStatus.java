@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param alone how many of the whole ones have no other member to vote with
  * @param contact which peers it is out of touch with
  * @param behind all the others, and copies that are kept until others are whole
+ * @param heldUpBy by partition, the silent member whose removal would let it vote at no loss
  * @param feedLagMillis by the name of each of the feed's consumers, its worst lag here
  * @param gates of the whole ones (R16)
  * @param shortage null while there is room for any write
@@ -31,6 +32,7 @@ public record ShardStatus(
     int alone,
     Contact contact,
     List<Behind> behind,
+    Map<Integer, Integer> heldUpBy,
     List<Dispute> disputes,
     long values,
     long tombstones,

@@ -3,6 +3,7 @@ package io.steadytail.replica;
 import io.steadytail.core.Loop;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.feed.WriteGate;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.feed.Holds;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Peer;
@@ -30,6 +31,7 @@ final class StatusSweep {
 
   final List<Replica> replicas;
   final List<ShardStatus.Behind> behind = new ArrayList<>();
+  final Map<Integer, Integer> heldUpBy = new TreeMap<>();
   final Contact contact = Contact.full();
   final Map<String, Long> feedLagMillis = new TreeMap<>();
   final Set<WriteGate> gates = new LinkedHashSet<>();
@@ -81,6 +83,9 @@ final class StatusSweep {
     Partition partition = replica.partition;
     if (!replica.catchUp.isDone() || !partition.isVoter()) {
       behind.add(replica.catchUp.describe());
+      if (replica.catchUp.heldUpBy() != Member.NONE) {
+        heldUpBy.put(partition.id, replica.catchUp.heldUpBy());
+      }
     } else {
       whole++;
       membersDigest += ShardStatus.digestOf(partition.id, partition.state.placement());

@@ -10,7 +10,6 @@ import io.steadytail.core.disk.Completion;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.LsmStore;
 import io.steadytail.engine.WritableStore;
-import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.DiskNumber;
 import io.steadytail.protocol.map.Member;
@@ -39,7 +38,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -267,16 +265,6 @@ final class Rig {
     }
 
     @Override
-    public void keepRole(WriteGate claim, Runnable saved) {
-      saved.run();
-    }
-
-    @Override
-    public void recallRole(Consumer<WriteGate> done) {
-      done.accept(WriteGate.FIRST);
-    }
-
-    @Override
     public void superseded(long disk) {
       throw new AssertionError(name + " has only one process");
     }
@@ -319,7 +307,8 @@ final class Rig {
 
     private void grantLease() {
       shard.onLease(
-          Lease.endingNow(loop).longerBy(Duration.ofDays(1000).toMillis()), loop.bootNanos());
+          Lease.endingNow(loop).longerBy(Duration.ofDays(1000).toMillis()).withMapConfirmed(),
+          loop.bootNanos());
       loop.schedule(settings.pingInterval().toNanos(), this::grantLease);
     }
 

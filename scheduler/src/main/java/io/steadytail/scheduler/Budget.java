@@ -7,7 +7,7 @@ import io.steadytail.scheduler.SchedulerStats.Event;
 /**
  * Decides when a slice may run: when its kind's floor has room, or both its ceiling and the disk
  * have. Every slice counts against those two, so work gets the greater of the paces, not their sum.
- * Copying has one ceiling, and all other work shares another.
+ * Copying, of which the cache's refill is a kind, has one ceiling. All other work shares another.
  */
 final class Budget {
   /** Nothing waits for a routine scrub, so it never hurries. */
@@ -26,6 +26,7 @@ final class Budget {
   private final Tally tally;
   private long refilledAtNanos;
   private boolean scrubIsAwaited;
+  private boolean copiedAboveFloor;
 
   Budget(Tally tally) {
     this.tally = tally;
@@ -56,7 +57,7 @@ final class Budget {
     refill(nowNanos);
     Buckets floor = floors[work.ordinal()];
     long forFloor = floor.waitNanos(cost);
-    Account account = accountOf(work);
+    Account account = isCopying(work) ? copying : upkeep;
     long forCeiling =
         mayExceedFloor
             ? Math.max(account.buckets.waitNanos(cost), all.buckets.waitNanos(cost))
@@ -77,6 +78,7 @@ final class Budget {
       account.prepay(resource, amount);
       all.prepay(resource, amount);
     }
+    copiedAboveFloor |= forFloor > 0 && isCopying(work);
     tally.count(forFloor == 0 ? Event.SLICES_AT_FLOOR : Event.SLICES_ABOVE_FLOOR);
     tally.use(work, Resource.NETWORK_BYTES, cost.networkBytes());
     return 0;
@@ -86,8 +88,10 @@ final class Budget {
   void settle(Tally measured, boolean atFloor) {
     for (Resource resource : Resource.ALL) {
       double used = (double) measured.usedInBackground(resource);
-      double copied =
-          (double) (measured.used(Work.REPAIR, resource) + measured.used(Work.REBALANCE, resource));
+      double copied = 0;
+      for (Work work : Tally.WORKS) {
+        copied += isCopying(work) ? (double) measured.used(work, resource) : 0;
+      }
       all.settle(resource, used);
       copying.settle(resource, copied);
       upkeep.settle(resource, used - copied);
@@ -98,8 +102,14 @@ final class Budget {
     }
   }
 
+  /** Whether any copying of this window needed more than its floor. */
+  boolean hasCopiedAboveFloor() {
+    return copiedAboveFloor;
+  }
+
   /** Ends a window, and blends what it was charged into an average rate. */
   void closeWindow(double seconds) {
+    copiedAboveFloor = false;
     all.closeWindow(seconds);
     copying.closeWindow(seconds);
     upkeep.closeWindow(seconds);
@@ -111,8 +121,8 @@ final class Budget {
     }
   }
 
-  private Account accountOf(Work work) {
-    return work == Work.REPAIR || work == Work.REBALANCE ? copying : upkeep;
+  private boolean isCopying(Work work) {
+    return work == Work.REPAIR || work == Work.REBALANCE || (work == Work.SCRUB && scrubIsAwaited);
   }
 
   private void refill(long nowNanos) {

@@ -22,6 +22,8 @@ final class Controller {
   /** A longer window means that the node was idle or frozen, and its rates say nothing. */
   private static final long LONGEST_WINDOW_NANOS = 5 * WINDOW_NANOS;
 
+  final ReadLimit readLimit = new ReadLimit();
+
   private final SchedulerSettings settings;
   private final List<Demand> shards = new ArrayList<>();
   private final Tally window = new Tally();
@@ -47,7 +49,7 @@ final class Controller {
   Controller(SchedulerSettings settings) {
     this.settings = settings;
     Arrays.fill(strains, Strain.NONE);
-    planner = new Planner(settings, budget, device);
+    planner = new Planner(settings, budget, device, readLimit);
     orders =
         new Orders(
             Shedding.NOTHING,
@@ -153,7 +155,6 @@ final class Controller {
           lengthNanos / 1e9,
           demand,
           demand.isServing ? suffering != null : Pressure.isDiskSlow(window),
-          strain() != Strain.NONE,
           shards.size());
     }
     planner.plan(demand, shards.size());

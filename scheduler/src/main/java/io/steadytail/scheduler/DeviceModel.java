@@ -16,7 +16,7 @@ final class DeviceModel {
   /** Background work fills a limit up to here. The rest is for the foreground's bursts. */
   private static final double FILL = 0.8;
 
-  /** Work at its floor goes up to here. */
+  /** Writes at their floor go up to here. For reads, see {@link ReadLimit}. */
   private static final double URGENT_FILL = 0.9;
 
   private static final int HISTORY_WINDOWS = 10;
@@ -107,12 +107,20 @@ final class DeviceModel {
 
   /** What all floors together may come to. Urgent work takes a share even from the foreground. */
   double roomForFloors(Resource resource, Rates foreground, double urgency) {
-    if (!Resource.DISK.contains(resource) || !limit(resource).isConfirmed()) {
-      return Buckets.UNLIMITED;
-    }
-    double limit = limit(resource).assumed();
-    double share = 0.03 + 0.27 * urgency * urgency;
-    return Math.max(URGENT_FILL * limit - foreground.get(resource), share * limit);
+    double limit = confirmed(resource);
+    return Math.max(URGENT_FILL * limit - foreground.get(resource), owedShare(urgency) * limit);
+  }
+
+  /** How much of a limit background work gets when clients want all of it. */
+  static double owedShare(double urgency) {
+    return 0.03 + 0.27 * urgency * urgency;
+  }
+
+  /** A limit in a second, or {@link Buckets#UNLIMITED} until it has been met twice. */
+  double confirmed(Resource resource) {
+    return Resource.DISK.contains(resource) && limit(resource).isConfirmed()
+        ? limit(resource).assumed()
+        : Buckets.UNLIMITED;
   }
 
   Map<Resource, Long> limits(boolean onlyConfirmed) {

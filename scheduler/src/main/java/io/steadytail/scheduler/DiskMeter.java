@@ -6,11 +6,8 @@ import io.steadytail.core.pace.Work;
 import java.io.IOException;
 import java.util.ArrayDeque;
 
-/** Times one shard's disk operations, and keeps background reads from crowding the disk's queue. */
+/** Times and counts one shard's disk operations. */
 final class DiskMeter {
-
-  private record HeldRead(long bytes, Runnable start) {}
-
   private final Loop loop;
   private final Controller controller;
   private final Tally tally;
@@ -18,11 +15,7 @@ final class DiskMeter {
   private final InFlight reads = new InFlight();
   private final InFlight writes = new InFlight();
 
-  /** Bounded by the slices that have been granted and have not finished. */
-  private final ArrayDeque<HeldRead> held = new ArrayDeque<>();
-
-  private int backgroundReads;
-  private long backgroundReadBytes;
+  private final BackgroundReads background;
   private long foregroundWritesDone;
 
   DiskMeter(Loop loop, Controller controller, Tally tally, Runnable inUse) {
@@ -30,6 +23,7 @@ final class DiskMeter {
     this.controller = controller;
     this.tally = tally;
     this.inUse = inUse;
+    background = new BackgroundReads(loop, controller);
   }
 
   int pieceBytes() {
@@ -48,15 +42,17 @@ final class DiskMeter {
 
   private <T> Completion<T> start(Operation<T> operation) {
     inUse.run();
+    if (operation.direction == Direction.READ) {
+      controller.readLimit.submitted(operation.work, operation.bytes, operation.startNanos);
+    }
     of(operation.direction).started.add(operation);
     of(operation.direction).count++;
     return operation;
   }
 
-  /** Starts a background read when few enough are under way. */
-  void whenReadFits(long bytes, Runnable start) {
-    held.add(new HeldRead(bytes, start));
-    startHeldReads();
+  /** See {@link BackgroundReads}. */
+  void whenReadFits(Work work, long bytes, Runnable start) {
+    background.add(work, bytes, start);
   }
 
   boolean isBusy() {
@@ -65,7 +61,7 @@ final class DiskMeter {
 
   /** How many are under way. */
   int foregroundReads() {
-    return reads.count - backgroundReads;
+    return reads.count - background.underWay();
   }
 
   long foregroundWritesDone() {
@@ -95,23 +91,6 @@ final class DiskMeter {
       if (controller.orders().isStall(direction, waitNanos)) {
         tally.stalled(direction, controller.orders().isBlocked(direction, waitNanos));
       }
-    }
-  }
-
-  private void startHeldReads() {
-    int pieceBytes = pieceBytes();
-    while (!held.isEmpty()) {
-      HeldRead next = held.element();
-      boolean fits =
-          backgroundReads < controller.orders().backgroundReads()
-              && backgroundReadBytes + next.bytes <= 2L * pieceBytes;
-      if (!fits && backgroundReads > 0 && pieceBytes != Integer.MAX_VALUE) {
-        return;
-      }
-      held.remove();
-      backgroundReads++;
-      backgroundReadBytes += next.bytes;
-      next.start.run();
     }
   }
 
@@ -184,9 +163,7 @@ final class DiskMeter {
         long nanos = nanosEach(nowNanos);
         tally.waited(direction.wait, nanos, controller.orders().isSlow(direction.wait, nanos));
       } else if (direction == Direction.READ) {
-        backgroundReads--;
-        backgroundReadBytes -= bytes;
-        startHeldReads();
+        background.finished(bytes);
       }
       return nowNanos;
     }

@@ -134,6 +134,7 @@ final class MeteredFile implements DiskFile {
     void next() {
       MemorySegment piece = nextPiece(meter.pieceBytes());
       meter.whenReadFits(
+          work,
           pieceBytes,
           () ->
               file.read(

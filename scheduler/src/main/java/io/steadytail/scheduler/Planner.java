@@ -28,6 +28,7 @@ final class Planner {
   private final SchedulerSettings settings;
   private final Budget budget;
   private final DeviceModel device;
+  private final ReadLimit readLimit;
   private final Ceiling ceiling = new Ceiling(GROWTH);
   private final Rates foreground = new Rates(0);
   private final CopyPace copies = new CopyPace();
@@ -37,20 +38,16 @@ final class Planner {
   /** For each resource, the ceiling of the work that uses more of it. */
   private final Rates binding = new Rates(Buckets.UNLIMITED);
 
-  Planner(SchedulerSettings settings, Budget budget, DeviceModel device) {
+  Planner(SchedulerSettings settings, Budget budget, DeviceModel device, ReadLimit readLimit) {
     this.settings = settings;
     this.budget = budget;
     this.device = device;
+    this.readLimit = readLimit;
     spent = budget.all.spent;
   }
 
-  void observe(
-      Tally window,
-      double seconds,
-      Demand demand,
-      boolean suffering,
-      boolean strained,
-      int shards) {
+  void observe(Tally window, double seconds, Demand demand, boolean suffering, int shards) {
+    boolean atFloor = !budget.hasCopiedAboveFloor();
     budget.closeWindow(seconds);
     for (Resource resource : Resource.DISK) {
       foreground.blend(resource, usedByClients(window, seconds, resource));
@@ -62,7 +59,7 @@ final class Planner {
     double served = foreground.get(Resource.READ_OPS);
     respite.observe(device, Math.min(copied, served) > NOTICEABLE * (copied + served));
     ceiling.adjust(budget.upkeep.spent, suffering, shards);
-    copies.adjust(window, budget.copying.spent, demand, strained, shards);
+    copies.adjust(window, budget.copying.spent, demand, atFloor, shards);
   }
 
   boolean givesRespite() {
@@ -138,13 +135,16 @@ final class Planner {
       boolean yields = resource == Resource.READ_OPS && work != Work.COMPACTION;
       double owed = yields && device.hasLatelyStalled(Direction.READ) ? 0 : demand.urgency(work);
       budget.floor(work).set(resource, Floors.of(work, resource, owed, ingest, allowed, shards));
-      urgency = Math.max(urgency, yields ? 0 : owed);
+      urgency = Math.max(urgency, owed);
     }
     if (resource == Resource.READ_OPS && respite.isOn()) {
       budget.floor(Work.REPAIR).set(resource, 0);
       budget.floor(Work.REBALANCE).set(resource, 0);
     }
-    if (modelled) {
+    // Reads are held one by one. Writes can't be, so their slices are held by their estimates.
+    if (modelled && (resource == Resource.READ_OPS || resource == Resource.READ_BYTES)) {
+      readLimit.set(resource, device.confirmed(resource), demand.urgency(Work.COMPACTION));
+    } else if (modelled) {
       fitFloors(resource, device.roomForFloors(resource, foreground, urgency));
     }
   }

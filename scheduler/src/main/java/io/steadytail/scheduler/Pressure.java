@@ -38,7 +38,7 @@ final class Pressure {
             || window.hasStalled(Direction.WRITE));
   }
 
-  private static boolean suffers(Tally window, Wait wait) {
+  static boolean suffers(Tally window, Wait wait) {
     long slow = window.slowWaits(wait);
     return switch (wait) {
       // One slow coordinator is its own problem.

@@ -14,7 +14,8 @@ final class Tally {
   private static final int BLOCKED = STALLED + Direction.values().length;
   private static final int WAITS = BLOCKED + Direction.values().length;
   private static final int SLOW = WAITS + Wait.ALL.size();
-  private static final int BUCKETS = SLOW + Wait.ALL.size();
+  private static final int NANOS = SLOW + Wait.ALL.size();
+  private static final int BUCKETS = NANOS + Wait.ALL.size();
 
   private final long[] sums = new long[BUCKETS + Wait.ALL.size() * SchedulerStats.BUCKETS];
   private final long[] shortestNanos = new long[Wait.ALL.size()];
@@ -54,6 +55,7 @@ final class Tally {
   void waited(Wait wait, long nanos, boolean slow) {
     int at = wait.ordinal();
     sums[WAITS + at]++;
+    sums[NANOS + at] += nanos;
     sums[SLOW + at] += slow ? 1 : 0;
     sums[BUCKETS + at * SchedulerStats.BUCKETS + SchedulerStats.bucketOf(nanos)]++;
     shortestNanos[at] = Math.min(shortestNanos[at], nanos);
@@ -61,6 +63,10 @@ final class Tally {
 
   long waits(Wait wait) {
     return sums[WAITS + wait.ordinal()];
+  }
+
+  double meanNanos(Wait wait) {
+    return (double) sums[NANOS + wait.ordinal()] / Math.max(1, waits(wait));
   }
 
   long slowWaits(Wait wait) {

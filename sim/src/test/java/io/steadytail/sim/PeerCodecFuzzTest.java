@@ -21,6 +21,8 @@ import io.steadytail.replica.peer.Acceptance;
 import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.ChainEntry;
+import io.steadytail.replica.peer.ChainMessage;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
@@ -29,12 +31,16 @@ import io.steadytail.replica.peer.FenceCount;
 import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Incarnations;
+import io.steadytail.replica.peer.Intent;
 import io.steadytail.replica.peer.KeyCopy;
 import io.steadytail.replica.peer.Level;
 import io.steadytail.replica.peer.Participation;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.Presence;
+import io.steadytail.replica.peer.Receipt;
+import io.steadytail.replica.peer.SlotListing;
+import io.steadytail.replica.peer.SlotMark;
 import io.steadytail.replica.peer.Stability;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
@@ -53,7 +59,44 @@ class PeerCodecFuzzTest {
   private static final PeerCodec CODEC = new PeerCodec();
 
   static Stream<byte[]> frames() {
-    return messages().map(PeerCodecFuzzTest::encode);
+    return Stream.concat(messages(), chainMessages()).map(PeerCodecFuzzTest::encode);
+  }
+
+  private static Stream<Message> chainMessages() {
+    byte[] key = {'k'};
+    var version = new Version(3, 4, 2);
+    var ballot = new Ballot(1, 2, 3);
+    var entry =
+        new ChainEntry(
+            9,
+            6,
+            3,
+            List.of(key),
+            List.of(Item.tombstone(key, version)),
+            List.of(new Receipt(-1, 2, key)));
+    var intent = new Intent(ballot, entry);
+    var base = new ChainMessage.Base(key, version, true, false, 5, 6, version);
+    Stream<ChainMessage.Call> calls =
+        Stream.of(
+            new ChainMessage.Offer(
+                intent, ballot, 1, 2, 3, 4, 5, new ChainMessage.Pulled(6, 7), List.of(base)),
+            new ChainMessage.Decided(9, List.of(entry), ballot, 6, 1),
+            new ChainMessage.GiveWay(9, List.of(new byte[] {1}), List.of(7L)),
+            new ChainMessage.AskTurn(9, 1, 2));
+    Stream<ChainMessage> answers =
+        Stream.of(
+            new ChainMessage.Seconded(),
+            new ChainMessage.Abstains(),
+            new ChainMessage.OtherRecords(),
+            new ChainMessage.Holds(3, 2, 1),
+            new ChainMessage.Outbid(4),
+            new ChainMessage.Flushed(5),
+            new ChainMessage.Unfinished(intent),
+            new ChainMessage.Objection(
+                List.of(new ChainMessage.Known(version, version)), new Time(7, true)));
+    return Stream.concat(
+        calls.map(call -> new PeerMessage.ToChain(1, 2, 3, call)),
+        answers.map(answer -> new PeerMessage.FromChain(3, answer)));
   }
 
   private static Stream<Message> messages() {
@@ -61,6 +104,10 @@ class PeerCodecFuzzTest {
     Version version = new Version(3, 4, 0);
     Item record = new Item(key, new Ballot(1, 2, 3).rank(Ballot.Stage.PIN), 1, key);
     KeyCopy copy = new KeyCopy(Item.tombstone(key, version), record);
+    var receipt = new Receipt(-1, 2, key);
+    var claim = new SlotListing.OpenClaim(9, 6, 3, true, true);
+    List<Item> results = List.of(record, Item.tombstone(new byte[0], version));
+    var entry = new ChainEntry(9, 6, 3, List.of(key), results, List.of(receipt));
     Stamp stamp = new Stamp(1, 2, 3);
     Placement moving = Placement.stable(1, List.of(1, 2, 3)).copying(3, 4);
     Standing standing =
@@ -124,6 +171,26 @@ class PeerCodecFuzzTest {
                     new Stranded(List.of(new Stranded.Write(key, version, true)), version),
                     Position.START,
                     true),
+                new Body.Listing(
+                    List.of(),
+                    List.of(),
+                    Stranded.NONE,
+                    new SlotListing(
+                        List.of(
+                            new SlotListing.Head(
+                                9,
+                                new SlotMark(5, true),
+                                4,
+                                List.of(new Receipt.Kept(receipt, 5)))),
+                        List.of(claim)),
+                    Position.START,
+                    true),
+                new Body.FetchIntent(claim),
+                new Body.FoundIntent(new Intent(new Ballot(1, 2, 3), entry)),
+                new Body.CloseClaims(List.of(claim)),
+                new Body.AskPositions(List.of(9)),
+                new Body.Positions(List.of(6L)),
+                new Body.Bundle(9, 6, results),
                 new Body.FetchRecords(List.of(key), Work.REPAIR),
                 new Body.Copies(List.of(copy, new KeyCopy(null, record)), true),
                 new Body.Prepare(key, new Ballot(1, 2, 3)),
@@ -138,7 +205,7 @@ class PeerCodecFuzzTest {
     Stream<Message> others =
         Stream.of(
             new PeerMessage.Ping(1, 2),
-            new PeerMessage.Pong(2, 5, 9, List.of(3, 4), Fitness.FULL, 6, new Pulse(7, 8)),
+            new PeerMessage.Pong(2, 5, 9, List.of(3, 4), Fitness.FULL, 6, new Pulse(7, 8), 10),
             new PeerMessage.Claim(1, 7, 8, 6, 2),
             new PeerMessage.Verdict(8, true),
             new PeerMessage.AskSums(8, List.of(7, 9)),
@@ -170,7 +237,7 @@ class PeerCodecFuzzTest {
 
   @Test
   void everyFieldSurvives() {
-    messages()
+    Stream.concat(messages(), chainMessages())
         .forEach(
             message ->
                 assertThat(decode(encode(message))).usingRecursiveComparison().isEqualTo(message));
@@ -179,7 +246,7 @@ class PeerCodecFuzzTest {
   @Test
   void fieldsOfALaterReleaseArePassedOver() {
     byte[] field1000IsOne = {(byte) 0xc0, 0x3e, 1};
-    for (byte[] frame : frames().toList()) {
+    for (byte[] frame : messages().map(PeerCodecFuzzTest::encode).toList()) {
       ByteBuf in = Unpooled.wrappedBuffer(frame);
       ByteBuf later = Unpooled.buffer().writeByte(in.readByte());
       int length = in.readInt();

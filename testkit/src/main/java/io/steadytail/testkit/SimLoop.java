@@ -68,6 +68,11 @@ public final class SimLoop implements Loop {
   }
 
   @Override
+  public long entropy() {
+    return world.entropy.nextLong();
+  }
+
+  @Override
   public void execute(Runnable task) {
     world.add(0, this, task);
   }

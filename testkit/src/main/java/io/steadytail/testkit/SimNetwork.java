@@ -39,10 +39,14 @@ public final class SimNetwork {
     final Set<SimConnection> connections = new LinkedHashSet<>();
     final Map<String, String> misroutes = new HashMap<>();
     Rights rights = Rights.NODE;
-    VersionRange versions = VersionRange.OF_THIS_RELEASE;
+    VersionRange versions;
     long sent;
     long nanosPerKibibyteIn;
     long slowKibibytesIn;
+
+    Host(VersionRange versions) {
+      this.versions = versions;
+    }
   }
 
   /** A loop's place on the network. */
@@ -113,6 +117,7 @@ public final class SimNetwork {
   private final Map<Class<?>, long[]> sentByType = new HashMap<>();
   private final ByteBuf scratch = Unpooled.buffer();
   private List<Codec> codecs = List.of();
+  private VersionRange usualVersions = VersionRange.OF_THIS_RELEASE;
 
   public SimNetwork(SimWorld world) {
     random = world.newRandom();
@@ -153,6 +158,11 @@ public final class SimNetwork {
   /** Makes the loops that are attached to a host from now on stand in for another release. */
   public void setVersions(String host, VersionRange versions) {
     host(host).versions = versions;
+  }
+
+  /** Those of the hosts that are first named from now on. */
+  public void setUsualVersions(VersionRange versions) {
+    usualVersions = versions;
   }
 
   /** Passes every message through its bytes. */
@@ -272,6 +282,6 @@ public final class SimNetwork {
   }
 
   private Host host(String name) {
-    return hosts.computeIfAbsent(name, _ -> new Host());
+    return hosts.computeIfAbsent(name, _ -> new Host(usualVersions));
   }
 }

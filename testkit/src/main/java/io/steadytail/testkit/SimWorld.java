@@ -21,6 +21,7 @@ public final class SimWorld {
   private static final int MAX_EVENTS_AT_ONE_INSTANT = 5_000_000;
 
   private final SplittableRandom random;
+  final SplittableRandom entropy;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private long nowNanos;
   private long added;
@@ -30,10 +31,16 @@ public final class SimWorld {
 
   public SimWorld(long seed) {
     random = new SplittableRandom(seed);
+    entropy = new SplittableRandom(~seed);
   }
 
   public SimLoop newLoop() {
     return new SimLoop(this, random.split());
+  }
+
+  /** All such loops draw the same random numbers, as the clones of a process would. */
+  public SimLoop newClonedLoop() {
+    return new SimLoop(this, new SplittableRandom(0));
   }
 
   public RandomGenerator random() {

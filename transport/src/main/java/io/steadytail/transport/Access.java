@@ -1,8 +1,8 @@
 package io.steadytail.transport;
 
+import io.steadytail.core.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -61,7 +61,7 @@ public final class Access {
   }
 
   private static String passwordIn(Path file) throws IOException {
-    return Files.readString(file)
+    return TextFiles.readVerbatim(file)
         .lines()
         .findFirst()
         .filter(line -> !line.isEmpty())

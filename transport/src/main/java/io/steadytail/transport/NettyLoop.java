@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.internal.PlatformDependent;
 import io.steadytail.core.Loop;
 import io.steadytail.linux.BootClock;
@@ -60,7 +61,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private long turn;
   private long drainedNanos = System.nanoTime();
   private volatile boolean abandoned;
-  private volatile boolean cold;
   private Gate gate = ignored -> true;
 
   /** May hold a turn's flushes over, and must then see to it that another turn comes. */
@@ -162,15 +162,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public long workedNanos() {
     return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
-  }
-
-  @Override
-  public boolean isCold() {
-    return cold;
-  }
-
-  public void setCold(boolean cold) {
-    this.cold = cold;
   }
 
   /** Whatever it reads came after it last found all its sockets empty. */
@@ -306,7 +297,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public void close() {
     var ended = turns.shutdownGracefully(0, 2, TimeUnit.SECONDS);
-    if (!needsThisThread()) {
+    // The listeners of any loop's end run on the thread that would announce this one's.
+    if (!needsThisThread() && !GlobalEventExecutor.INSTANCE.inEventLoop()) {
       ended.awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
   }

@@ -75,7 +75,7 @@ public final class NettyNetwork implements Network {
    */
   @Override
   public Link connect(Endpoint to, Receiver receiver) {
-    if (staff || to.lane() == Endpoint.CONTROL) {
+    if (staff || to.lane() == Endpoint.CONTROL || to.lane() == Endpoint.BROKER) {
       return stream(to, receiver);
     }
     var node = new Endpoint(to.host(), to.port(), Trunk.LANE, to.node());
@@ -132,6 +132,11 @@ public final class NettyNetwork implements Network {
     other.staff = staff;
     other.versions = versions;
     return other;
+  }
+
+  /** A way out for another loop, as the same user of the same cluster. */
+  public NettyNetwork alsoFor(NettyLoop other) {
+    return new NettyNetwork(other, codecList, cluster, access);
   }
 
   /**

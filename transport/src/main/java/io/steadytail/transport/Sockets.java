@@ -17,6 +17,9 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,6 +56,16 @@ public final class Sockets {
               + " Or name a writable folder on such a mount, to use in place of /tmp:"
               + " STEADYTAIL_JAVA_OPTS=-Dio.netty.native.workdir=FOLDER",
           cause);
+    }
+  }
+
+  /** Fails as listening there would, with a message that starts with {@code complaint}. */
+  public static void requireFree(InetSocketAddress address, String complaint) throws IOException {
+    try (var socket = new Socket(Proxy.NO_PROXY)) {
+      socket.setReuseAddress(true);
+      socket.bind(address);
+    } catch (IOException cause) {
+      throw new IOException(complaint + ": " + cause.getMessage(), cause);
     }
   }
 

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -71,6 +72,11 @@ public final class Tls {
         authority,
         List.of(certificate, key),
         trusted -> TlsContexts.serving(trusted, certificate, key).checkedAsNodeAt(host));
+  }
+
+  /** For connections that do without this class, such as one to a Redis. */
+  public static List<X509Certificate> certificatesIn(Path file) throws IOException {
+    return TlsContexts.certificatesIn(file, Files.readAllBytes(file));
   }
 
   /** Reads the files again, so it may block. Returns false if it had to keep earlier ones. */

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -40,6 +42,8 @@ record TlsContexts(
     @Nullable SslContext accepting,
     List<X509Certificate> authorities,
     List<X509Certificate> chain) {
+  private static final String IN_PEM_FORM =
+      " in PEM form; convert it if it is UTF-16, DER or PKCS #12";
   private static final Pattern PEM_CERTIFICATE =
       Pattern.compile("-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----");
 
@@ -49,12 +53,21 @@ record TlsContexts(
 
   static TlsContexts serving(List<X509Certificate> trusted, Path certificate, Path key)
       throws IOException {
-    var server = SslContextBuilder.forServer(certificate.toFile(), key.toFile());
-    return new TlsContexts(
-        build(forDialling().keyManager(certificate.toFile(), key.toFile()), trusted),
-        build(server.clientAuth(ClientAuth.OPTIONAL), trusted),
-        trusted,
-        certificatesIn(certificate, Files.readAllBytes(certificate)));
+    byte[] contents = Files.readAllBytes(certificate);
+    List<X509Certificate> chain = certificatesIn(certificate, contents);
+    String pem = pemText(contents);
+    String secret = pemText(Files.readAllBytes(key));
+    try {
+      var server = SslContextBuilder.forServer(streamOf(pem), streamOf(secret));
+      return new TlsContexts(
+          build(forDialling().keyManager(streamOf(pem), streamOf(secret)), trusted),
+          build(server.clientAuth(ClientAuth.OPTIONAL), trusted),
+          trusted,
+          chain);
+    } catch (IllegalArgumentException unreadable) {
+      throw new SSLException(
+          key + " holds no PKCS #8 key without a passphrase" + IN_PEM_FORM, unreadable);
+    }
   }
 
   /** Finds a wrong key, host or authority, or an expired certificate, before puzzled peers do. */
@@ -146,13 +159,27 @@ record TlsContexts(
     return builder.trustManager(authorities).protocols("TLSv1.3", "TLSv1.2").build();
   }
 
+  /**
+   * PEM is ASCII, and what lies around its blocks may be in any encoding. Blanks come of pasting.
+   */
+  private static String pemText(byte[] contents) {
+    return new String(contents, ISO_8859_1)
+        .lines()
+        .map(String::strip)
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static InputStream streamOf(String pem) {
+    return new ByteArrayInputStream(pem.getBytes(ISO_8859_1));
+  }
+
   static List<X509Certificate> certificatesIn(Path file, byte[] contents) throws IOException {
     // A file may hold a key beside its certificates, which the JDK's parser would refuse.
-    String pem = new String(contents, ISO_8859_1);
+    String pem = pemText(contents);
     List<X509Certificate> found = new ArrayList<>();
     try {
       for (Matcher block = PEM_CERTIFICATE.matcher(pem); block.find(); ) {
-        var bytes = new ByteArrayInputStream(block.group().getBytes(ISO_8859_1));
+        var bytes = streamOf(block.group());
         found.add(
             (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(bytes));
       }
@@ -161,7 +188,7 @@ record TlsContexts(
           file + " holds a damaged certificate: " + unreadable.getMessage(), unreadable);
     }
     if (found.isEmpty()) {
-      throw new SSLException(file + " holds no certificate in PEM form");
+      throw new SSLException(file + " holds no certificate" + IN_PEM_FORM);
     }
     return found;
   }

@@ -1,6 +1,7 @@
 package io.steadytail.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +14,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -37,6 +39,21 @@ class NettyLoopTest {
           });
       assertThat(done.get()).containsExactly("task", "flush");
     }
+  }
+
+  @Test
+  void oneLoopsEndMayCloseAnother() throws Exception {
+    var second = new NettyLoop("second", fatal::complete);
+    var thrown = new CompletableFuture<Optional<Throwable>>();
+    try (var first = new NettyLoop("first", fatal::complete)) {
+      second.execute(thrown::join); // So that it has yet to end.
+      first
+          .eventLoop()
+          .terminationFuture()
+          .addListener(_ -> thrown.complete(Optional.ofNullable(catchThrowable(second::close))));
+    }
+    assertThat(thrown.get()).isEmpty();
+    second.eventLoop().terminationFuture().sync();
   }
 
   @Test

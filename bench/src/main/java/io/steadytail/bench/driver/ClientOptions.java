@@ -221,6 +221,7 @@ public final class ClientOptions {
                 waitAof ? Math.max(1, writeConnections) : writeConnections,
                 pipeline,
                 Duration.ofNanos(1000L * flushMicros),
+                isCrowd(),
                 waitAof,
                 access,
                 Duration.ofMillis(timeoutMillis)));

@@ -3,6 +3,7 @@ package io.steadytail.bench.driver;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -13,13 +14,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
 final class RedisFlusher {
   private final EventLoop loop;
+  private final Executor calls;
   private final long gapNanos;
   private final List<RedisPool> pools = new CopyOnWriteArrayList<>();
   private final AtomicBoolean due = new AtomicBoolean();
   private final Runnable flush = this::flush;
 
-  RedisFlusher(EventLoop loop, long gapNanos) {
+  /** {@code calls} runs its tasks on {@code loop}. */
+  RedisFlusher(EventLoop loop, Executor calls, long gapNanos) {
     this.loop = loop;
+    this.calls = calls;
     this.gapNanos = gapNanos;
   }
 
@@ -34,7 +38,7 @@ final class RedisFlusher {
   /** From any thread. */
   void request() {
     if (!due.get() && due.compareAndSet(false, true)) {
-      loop.execute(flush);
+      calls.execute(flush);
     }
   }
 

@@ -22,6 +22,7 @@ import io.steadytail.transport.Tls;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -47,6 +48,12 @@ final class RedisPool {
       Function<RedisMessage, T> parse,
       Target.Answer<T> answer,
       long nanos) {
+    private static final byte[] EVAL = {'E', 'V', 'A', 'L'};
+
+    byte[] firstKey() {
+      return words.get(Arrays.equals(words.getFirst(), EVAL) ? 3 : 1);
+    }
+
     void complete(RedisMessage reply) {
       if (reply instanceof ErrorRedisMessage error) {
         answer.failed(error.content(), !error.content().contains("not applied"));

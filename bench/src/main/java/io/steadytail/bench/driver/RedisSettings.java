@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param writeConnections how many more carry the writes, or zero if reads and writes share
  * @param pipeline the most commands that one connection has unanswered
  * @param flushGap the least time between a thread's sends, in which its commands gather
+ * @param ticks whether the threads turn on {@link Ticks}, as a crowd's do
  * @param waitAof whether each write is followed by a {@code WAITAOF} for the primary and a replica
  */
 record RedisSettings(
@@ -18,6 +19,7 @@ record RedisSettings(
     int writeConnections,
     int pipeline,
     Duration flushGap,
+    boolean ticks,
     boolean waitAof,
     Access access,
     Duration timeout) {}

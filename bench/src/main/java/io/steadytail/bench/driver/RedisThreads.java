@@ -2,54 +2,42 @@ package io.steadytail.bench.driver;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.FastThreadLocalThread;
+import io.steadytail.cli.Steadytail;
+import io.steadytail.transport.NettyLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** A Redis client's threads. They use epoll where it exists, since NIO's timers are too coarse. */
 final class RedisThreads {
   private final RedisSettings settings;
-  private final EventLoopGroup group;
+  private final List<NettyLoop> loops;
   private final List<RedisFlusher> flushers = new ArrayList<>();
   private final RedisFlusher aside;
 
   RedisThreads(RedisSettings settings) {
     this.settings = settings;
-    AtomicInteger started = new AtomicInteger();
-    ThreadFactory threads =
-        task -> new FastThreadLocalThread(task, "redis-" + started.getAndIncrement());
-    group = newGroup(settings.threads(), threads);
+    loops = new ArrayList<>();
     for (int i = 0; i < settings.threads(); i++) {
-      flushers.add(new RedisFlusher(group.next(), settings.flushGap().toNanos()));
+      flushers.add(start("redis-" + i, settings.ticks(), settings.flushGap().toNanos()));
     }
-    aside =
-        new RedisFlusher(
-            newGroup(1, task -> new FastThreadLocalThread(task, "topology")).next(), 0);
+    aside = start("topology", false, 0);
   }
 
   private RedisThreads(RedisThreads all, int thread) {
     settings = all.settings;
-    group = all.group;
+    loops = all.loops;
     aside = all.aside;
     flushers.add(all.flushers.get(thread % all.flushers.size()));
   }
 
-  private static EventLoopGroup newGroup(int size, ThreadFactory threads) {
-    return new MultiThreadIoEventLoopGroup(
-        size,
-        threads,
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  private RedisFlusher start(String name, boolean ticks, long gapNanos) {
+    var loop = new NettyLoop(name, Steadytail::halt);
+    loops.add(loop);
+    return new RedisFlusher(loop.eventLoop(), ticks ? new Ticks(loop) : loop::execute, gapNanos);
   }
 
   /** Just one of them, for a client of a crowd. {@code thread} wraps around. */
@@ -88,7 +76,6 @@ final class RedisThreads {
   }
 
   void close() {
-    aside.loop().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
-    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    loops.forEach(NettyLoop::close);
   }
 }

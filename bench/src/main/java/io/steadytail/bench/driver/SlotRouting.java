@@ -62,7 +62,7 @@ final class SlotRouting implements RedisRouting {
   @Override
   public void send(RedisPool.Call<?> call, boolean writes) {
     reloadIfOlder(REFRESH_NANOS);
-    sendTo(bySlot[Slots.of(call.words().get(1))], call, writes, MOST_REDIRECTS);
+    sendTo(bySlot[Slots.of(call.firstKey())], call, writes, MOST_REDIRECTS);
   }
 
   private <T extends @Nullable Object> void sendTo(

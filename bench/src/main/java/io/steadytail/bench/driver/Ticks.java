@@ -8,7 +8,8 @@ import java.util.concurrent.locks.LockSupport;
  * Runs a crowd's calls on a loop that turns on a tick while it is busy, and is woken by nobody.
  *
  * <p>On one machine the sender of a packet pays for waking its receiver, so the nodes would pay for
- * their clients' sleep. The wait for a tick counts against the store, on the way out and back.
+ * their clients' sleep. The few threads that make the arrivals would pay too, and could not keep
+ * up. The wait for a tick counts against the store, on the way out and back.
  */
 final class Ticks implements Executor {
   private static final long TICK_NANOS = 250_000;

@@ -76,6 +76,8 @@ final class Arrivals implements Runnable {
       double until = Math.min(System.nanoTime() - start + 1, Timeline.SECOND_NANOS);
       boolean full = timeline.unfinishedOperations() > MAX_UNFINISHED;
       for (int n = 0; offset < until && n < MAX_BATCH; n++) {
+        tally.begin(Kind.GENERATOR_DELAY);
+        tally.succeeded(Kind.GENERATOR_DELAY, start + (long) offset);
         if (draws.chance(hot / perSecond)) {
           sendHot(draws.chance(pace.hotWrites() / hot), tally, start + (long) offset, full);
         } else {

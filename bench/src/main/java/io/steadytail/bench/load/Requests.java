@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,11 @@ public final class Requests {
   private final Ledger ledger;
   private final AtomicInteger wrongAnswers = new AtomicInteger();
 
-  /** By kind, so that writes which may fail don't hide why a read did. */
-  private final Map<Kind, AtomicLong> nextFailureShown = new ConcurrentHashMap<>();
+  private final LongAdder timedOut = new LongAdder();
+  private final LongAdder uncertain = new LongAdder();
+
+  /** By sort, so that writes which may fail don't hide why a read did, nor refusals a timeout. */
+  private final Map<String, AtomicLong> nextFailureShown = new ConcurrentHashMap<>();
 
   /** With {@code preloaded}, a key that is absent and was not erased is a wrong answer. */
   public Requests(Workload workload, Target target, boolean preloaded) {
@@ -54,6 +58,17 @@ public final class Requests {
     return (double)
             IntStream.range(0, workload.keys).filter(key -> ledger.floor(key) >= since).count()
         / workload.keys;
+  }
+
+  /** The failures that were no clean refusals. A write may count as both. */
+  public record Unclean(long timedOut, long uncertain) {
+    public Unclean since(Unclean earlier) {
+      return new Unclean(timedOut - earlier.timedOut, uncertain - earlier.uncertain);
+    }
+  }
+
+  public Unclean uncleanSoFar() {
+    return new Unclean(timedOut.sum(), uncertain.sum());
   }
 
   private long unixMicros(long nanos) {
@@ -170,7 +185,16 @@ public final class Requests {
     @Override
     public void failed(String reason, boolean mayApply) {
       tally.failed(kind);
-      AtomicLong due = nextFailureShown.computeIfAbsent(kind, _ -> new AtomicLong(Long.MIN_VALUE));
+      boolean late = reason.contains("deadline passed") || reason.contains("timed out");
+      if (late) {
+        timedOut.increment();
+      }
+      if (mayApply && kind == Kind.WRITE) {
+        uncertain.increment();
+      }
+      AtomicLong due =
+          nextFailureShown.computeIfAbsent(
+              late ? "late" : kind.name(), _ -> new AtomicLong(Long.MIN_VALUE));
       long next = due.get();
       long now = System.nanoTime();
       if (now > next && due.compareAndSet(next, now + FAILURE_SHOWN_EVERY_NANOS)) {

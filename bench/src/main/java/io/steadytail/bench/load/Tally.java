@@ -102,7 +102,7 @@ final class Tally {
     return switch (kind) {
       case READ, HOT_READ, WRITE -> 1;
       case LOOKUP -> lookupKeys;
-      case PROBE_ECHO, PROBE_DISK -> 0;
+      case PROBE_ECHO, PROBE_DISK, GENERATOR_DELAY -> 0;
     };
   }
 }

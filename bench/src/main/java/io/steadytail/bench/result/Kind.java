@@ -11,5 +11,7 @@ public enum Kind {
   /** The noise probe's round trip over loopback. */
   PROBE_ECHO,
   /** The noise probe's direct read. */
-  PROBE_DISK
+  PROBE_DISK,
+  /** From when a request was due until the generator began it. It is part of every latency. */
+  GENERATOR_DELAY
 }

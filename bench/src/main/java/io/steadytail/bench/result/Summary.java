@@ -37,13 +37,14 @@ public record Summary(Window total, int seconds, Tail all, Tail undisturbed) {
 
   private String costs() {
     Cost cost = total.cost();
-    return "an operation: packets TCP %.2f UDP %.2f; context switches server %.2f client %.2f; generator %.0f%% busy"
+    return "an operation: packets TCP %.2f UDP %.2f; context switches server %.2f client %.2f; generator %.0f%% busy, its delay p99 %s ms"
         .formatted(
             total.perOperation((double) cost.tcpPackets()),
             total.perOperation((double) cost.udpPackets()),
             total.perOperation((double) cost.serverSwitches()),
             total.perOperation((double) cost.clientSwitches()),
-            100 * cost.generatorBusy());
+            100 * cost.generatorBusy(),
+            Latency.show(total.of(Kind.GENERATOR_DELAY).p99Millis()));
   }
 
   @Override

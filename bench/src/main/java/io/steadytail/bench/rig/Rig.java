@@ -198,6 +198,15 @@ public final class Rig implements AutoCloseable {
     Shell.call(List.of("sh", "-c", "kill " + (on ? "-STOP " : "-CONT ") + pid));
   }
 
+  /** Freezes or wakes all running nodes at one moment. */
+  public void freezeAll(boolean on) throws IOException, InterruptedException {
+    var command = new StringBuilder(on ? "kill -STOP" : "kill -CONT");
+    for (int node = 0; node < layout().nodes(); node++) {
+      process(node).ifPresent(each -> command.append(' ').append(each.pid()));
+    }
+    Shell.call(List.of("sh", "-c", command.toString()));
+  }
+
   @Override
   public synchronized void close() {
     try {

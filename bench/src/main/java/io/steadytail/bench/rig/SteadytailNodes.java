@@ -139,17 +139,25 @@ public final class SteadytailNodes {
   /** The address of the newest gateway, once it listens. This starts one if there is none. */
   public InetSocketAddress gateway() throws IOException, InterruptedException {
     if (gateways == 0) {
-      startGateway();
+      startGateway(List.of());
     }
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), gatewayPort());
     awaitListening(address);
     return address;
   }
 
-  /** Starts one more gateway beside the generator. */
-  public void startGateway() throws IOException, InterruptedException {
+  /**
+   * Starts one more gateway beside the generator. It warms up as it does for users, even if the
+   * other servers start cold: it gets the whole load at once, and no other can answer for it.
+   */
+  public void startNextGateway() throws IOException, InterruptedException {
+    startGateway(List.of("env", "-u", "STEADYTAIL_REHEARSAL"));
+  }
+
+  private void startGateway(List<String> prefix) throws IOException, InterruptedException {
     gateways++;
-    List<String> command = commandLine("gateway", "--port", "" + gatewayPort());
+    List<String> command = new ArrayList<>(prefix);
+    command.addAll(commandLine("gateway", "--port", "" + gatewayPort()));
     if (rig.options().gatewayCores > 0) {
       command.addAll(List.of("--threads", "" + rig.options().gatewayCores));
     }

@@ -94,7 +94,7 @@ final class Conditional implements Scenario {
         phase + ": conditional p99 < 20 ms", worst.p99Millis() < MOST_P99_MILLIS, describe(worst));
   }
 
-  private static String describe(Latency latency) {
+  static String describe(Latency latency) {
     return "p50 %s, p99 %s, p999 %s, %d failed"
         .formatted(
             Latency.show(latency.p50Millis()),

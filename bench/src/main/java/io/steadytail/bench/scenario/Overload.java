@@ -44,6 +44,7 @@ final class Overload implements Scenario {
     int to = from + stage.time(60, 30, 4);
     stage.load.setRate(from, times * capacity);
     stage.load.setRate(to, stage.rate);
+    var unclean = stage.requests.uncleanSoFar();
     SheddingOrder.Spans spans = watch(stage, from, to);
     stage.mark("usual load");
     stage.waive(from, to + Window.SECONDS);
@@ -53,6 +54,7 @@ final class Overload implements Scenario {
     stage.verdict.atScale(
         "goodput >= 85% of capacity",
         goodput >= 0.85 * capacity, "%,.0f of %,.0f".formatted(goodput, capacity));
+    stage.requireOnlyRefusals("overload", unclean);
     requirePressure(stage, from, to);
     noteShedding(stage, from, to);
     stage.verdict.atScale(

@@ -77,7 +77,7 @@ final class Search {
       }
       if (window.disturbed() || !meetsObjectives(window)) {
         trials.add(
-            "%.0fk missed%s (%s/%s, write %s, CPU %.0f+%.0f%s)"
+            "%.0fk missed%s (%s/%s, write %s, CPU %.0f+%.0f, generator %s%s)"
                 .formatted(
                     rate / 1e3,
                     windows > 1 ? " after " + met : "",
@@ -86,6 +86,7 @@ final class Search {
                     Latency.show(window.of(Kind.WRITE).p99Millis()),
                     window.serverMicrosPerOperation(),
                     window.clientMicrosPerOperation(),
+                    Latency.show(window.of(Kind.GENERATOR_DELAY).p99Millis()),
                     window.disturbed() ? ", noisy" : ""));
         rest(rate);
         return false;

@@ -87,10 +87,12 @@ final class Spike implements Scenario {
     stage.waive(judgedUntil, calm);
     stage.waive(from, back);
     stage.pass(from - stage.now());
+    var unclean = stage.requests.uncleanSoFar();
     stage.mark("%.0fk offered".formatted(offered / 1e3));
     int end = stage.pass(back + stage.options.form.pick(30, 10, 1) - stage.now());
 
     note(stage, name, capacity, stage.between(from, to));
+    stage.requireOnlyRefusals(name, unclean);
     Summary after = Summary.of(Window.group(stage.load.seconds(back, end)));
     stage.verdict.atScale(
         name + ": the objective is back within 5 s", after.meetsReadObjective(), after.brief());

@@ -204,6 +204,14 @@ public final class Stage implements AutoCloseable {
     verdict.always("no failed request", failed == 0, "" + failed);
   }
 
+  void requireOnlyRefusals(String what, Requests.Unclean before) {
+    Requests.Unclean unclean = requests.uncleanSoFar().since(before);
+    verdict.atScale(
+        what + ": no timeout and no uncertain write",
+        unclean.timedOut() + unclean.uncertain() == 0,
+        "%,d and %,d".formatted(unclean.timedOut(), unclean.uncertain()));
+  }
+
   void requireNoFailedRead(int from, int to) throws InterruptedException {
     long failed = between(from, to).failedReads();
     verdict.always("no failed read", failed == 0, "" + failed);

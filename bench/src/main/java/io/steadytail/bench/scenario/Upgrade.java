@@ -43,7 +43,7 @@ final class Upgrade implements Scenario {
   /** As behind a load balancer: the new one takes the load before the old one stops. */
   private static void replaceGateway(Stage stage) throws IOException, InterruptedException {
     stage.mark("new gateway");
-    stage.nodes().startGateway();
+    stage.nodes().startNextGateway();
     try (Target _ = stage.target.replace(stage.site.open(Via.GATEWAY))) {
       stage.between(0, stage.pass(1)); // Waits for what was sent to the old one.
     }

@@ -62,11 +62,17 @@ public final class AcceptLossCommand implements Subcommand {
           "The lost nodes may still have leases, so it first waits for about %d s.%n",
           Math.ceilDiv(wait.millis(), 1000));
     }
+    if (loss.leavesClosed()) {
+      System.out.println("The cluster will then refuse writes, until you open it.");
+    }
     if (!yes) {
       throw new CommandFailure("nothing was changed: to go ahead, repeat the command with --yes");
     }
     admin.call(client -> client.awaitLeases(force));
     System.out.println(StatusText.of(admin.call(client -> client.acceptLoss(loss))));
+    if (loss.leavesClosed()) {
+      System.out.println("The cluster is closed to writes. " + NextStep.OPEN);
+    }
     return 0;
   }
 

@@ -38,6 +38,12 @@ public final class AdoptCommand implements Subcommand {
   public Integer call() throws IOException {
     FolderMove.adopt(folder, ticket, force);
     System.out.println("The node can now start from " + folder + ".");
+    if (force) {
+      System.out.println(
+          "A cluster that goes on from forced copies starts closed to writes, as 'status' then"
+              + " shows. "
+              + NextStep.OPEN);
+    }
     return 0;
   }
 }

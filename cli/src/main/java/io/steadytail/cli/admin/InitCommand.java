@@ -29,7 +29,7 @@ public final class InitCommand implements Subcommand {
       paramLabel = "SECONDS",
       description =
           "How long the nodes may take to start, and then to join (default: ${DEFAULT-VALUE}).")
-  private int waitSeconds = 30;
+  private int waitSeconds = 60;
 
   @Override
   public Integer call() {

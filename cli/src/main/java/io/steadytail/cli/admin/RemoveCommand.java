@@ -34,10 +34,16 @@ final class RemoveCommand implements Callable<Integer> {
   @Option(names = "--no-wait", description = "Return before the data has moved.")
   private boolean noWait;
 
+  @Option(
+      names = "--force",
+      description =
+          "Promise that the dead nodes are off for good. Needed if many others are silent too.")
+  private boolean force;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Admin admin = new Admin(cluster);
-    admin.call(client -> client.remove(names));
+    admin.call(client -> client.remove(names, force));
     markRemoved(admin.call(AdminClient::status));
     RemovalWatch watch = new RemovalWatch();
     while (!noWait) {

@@ -19,6 +19,7 @@ import tools.jackson.databind.node.MissingNode;
 
 /** A status for people to read. */
 final class StatusText {
+  private static final String CLOSED = "closed to writes";
   private static final int PROBLEMS_SHOWN = 12;
   private static final double HOT_SHARE = 0.05;
 
@@ -34,6 +35,9 @@ final class StatusText {
       lines.add("Cluster: " + status.clusterName());
     }
     role(status).ifPresent(lines::add);
+    if (role(status).filter(role -> role.contains(CLOSED)).isPresent()) {
+      lines.add(NextStep.OPEN);
+    }
     lines.addAll(table(status));
     status.nodes().stream().flatMap(StatusText::shedding).forEach(lines::add);
     hottestKey(status).ifPresent(lines::add);
@@ -75,7 +79,7 @@ final class StatusText {
 
   private static String roleOf(JsonNode gate) {
     return switch (gate.path("role").asString()) {
-      case "CLOSED" -> "closed to writes";
+      case "CLOSED" -> CLOSED;
       case "STANDBY" -> "read-only standby of " + gate.path("source").asString();
       default -> "primary";
     };
@@ -140,13 +144,15 @@ final class StatusText {
 
   private static Optional<String> hottestKey(ClusterStatus status) {
     return status.nodes().stream()
-        .max(Comparator.comparingDouble(StatusText::hottestShare))
+        .max(
+            Comparator.comparingLong((NodeStatus node) -> hottest(node).path("perSecond").asLong(0))
+                .thenComparingDouble(StatusText::hottestShare))
         .filter(node -> hottestShare(node) >= HOT_SHARE)
         .map(
             node ->
-                "Hottest key: \"%s\", with %d%% of one shard's reads on %s"
+                "Hottest key: \"%s\", with %d%% of one shard's requests on %s"
                     .formatted(
-                        figure(node, "hotKeys").path(0).path("key").asString(),
+                        hottest(node).path("key").asString(),
                         Math.round(100 * hottestShare(node)),
                         node.name()));
   }
@@ -171,8 +177,12 @@ final class StatusText {
         .toList();
   }
 
+  private static JsonNode hottest(NodeStatus node) {
+    return figure(node, "hotKeys").path(0);
+  }
+
   private static double hottestShare(NodeStatus node) {
-    return figure(node, "hotKeys").path(0).path("share").asDouble(0);
+    return hottest(node).path("share").asDouble(0);
   }
 
   private static JsonNode figure(NodeStatus node, String name) {

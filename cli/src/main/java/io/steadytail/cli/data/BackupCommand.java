@@ -16,7 +16,6 @@ import io.steadytail.client.SteadytailException;
 import io.steadytail.client.feed.FeedCursor;
 import io.steadytail.client.feed.FeedEvent;
 import io.steadytail.client.feed.FeedOptions;
-import io.steadytail.core.ClusterVersion;
 import io.steadytail.protocol.map.ClusterMap;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -73,14 +72,7 @@ public final class BackupCommand implements Subcommand {
     }
     FeedOptions options = consumer.options().from(base()).untilCaughtUp();
     try (var client = Clients.background(cluster)) {
-      ClusterMap map = Clients.mapOf(client);
-      // The feed says for itself that the other options must wait.
-      boolean plain = !piped && after == null && cursorFile == null && !consumer.isNamed();
-      if (map.clusterVersion() < ClusterVersion.FEED && plain) {
-        new ScanBackup().run(client, file, progress);
-      } else {
-        follow(map, options, piped);
-      }
+      follow(Clients.mapOf(client), options, piped);
     } catch (SteadytailException failure) {
       throw new CommandFailure(String.valueOf(failure.getMessage()));
     }

@@ -1,10 +1,10 @@
 package io.steadytail.cli.data;
 
 import io.steadytail.cli.CommandFailure;
-import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.collection.Table;
+import io.steadytail.protocol.collection.WholeValues;
 import io.steadytail.protocol.map.Slots;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -17,12 +17,10 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -57,6 +55,11 @@ final class BackupFile {
   private static final int DELETION = -2;
   private static final int RELISTING = -3;
   private static final int CHECKPOINT = -4;
+  private static final int LARGE_VALUE = -5;
+
+  /** A wide array takes up to three bytes more for each member than the limit counts. */
+  private static final int MAX_LARGE_BYTES = Limits.MAX_PAGED_BYTES + 4 * Table.MAX_PAGED_SIZE;
+
   private static final int MAX_CURSOR_BYTES = 4 << 20;
   private static final int BYTES_AFTER_LAST_CURSOR = 14;
   private static final int BUFFER_BYTES = 1 << 20;
@@ -167,8 +170,13 @@ final class BackupFile {
     void add(Part part) throws IOException {
       switch (part) {
         case Entry entry -> {
+          boolean isLarge = WholeValues.needsParts(entry.type, entry.value);
+          if (isLarge) {
+            out.writeShort(LARGE_VALUE);
+            out.writeInt(entry.value.length);
+          }
           out.writeShort(entry.key.length);
-          out.writeInt(entry.type.pack(entry.value.length));
+          out.writeInt(entry.type.pack(isLarge ? 0 : entry.value.length));
           out.writeLong(entry.expiresAtMillis);
           out.write(entry.key);
           out.write(entry.value);
@@ -207,51 +215,6 @@ final class BackupFile {
 
     private void writeCheck() throws IOException {
       out.writeInt((int) crc.getValue());
-    }
-  }
-
-  /** Writes a scan's entries under another name, so that a file with its own is always whole. */
-  static final class Writer implements Closeable {
-    private final Path target;
-    private final Path partial;
-    private final FileChannel channel;
-    private final Encoder out;
-    private final int format;
-
-    /** While a cluster can still go back to an older release, so can its backups. */
-    Writer(Path file, UUID clusterId, int clusterVersion) throws IOException {
-      format = clusterVersion < ClusterVersion.TYPES ? 1 : 2;
-      target = file.toAbsolutePath();
-      // A temporary file is readable by its owner alone.
-      partial = Files.createTempFile(target.getParent(), target.getFileName() + ".", ".partial");
-      partial.toFile().deleteOnExit();
-      channel = FileChannel.open(partial, StandardOpenOption.WRITE);
-      out = new Encoder(Channels.newOutputStream(channel));
-      out.begin(new Header(format, clusterId, Header.FULL, 0));
-    }
-
-    void add(Entry entry) {
-      if (format == 1 && entry.type != ValueType.STRING) {
-        throw new CommandFailure(
-            "the upgrade was finished during the backup: start the backup again");
-      }
-      try {
-        out.add(entry);
-      } catch (IOException unwritable) {
-        throw new UncheckedIOException(unwritable);
-      }
-    }
-
-    void finish() throws IOException {
-      out.end();
-      channel.force(true);
-      publish(partial, target);
-    }
-
-    @Override
-    public void close() throws IOException {
-      channel.close();
-      Files.deleteIfExists(partial);
     }
   }
 
@@ -358,7 +321,7 @@ final class BackupFile {
 
     private @Nullable Part readPart(Header of) throws IOException {
       int kind = in.readShort();
-      requireIntact(kind >= (of.isOfFeed() ? CHECKPOINT : END));
+      requireIntact(kind >= (of.isOfFeed() ? LARGE_VALUE : END));
       if (kind == END) {
         readCheck();
         requireIntact(in.read() < 0);
@@ -370,11 +333,15 @@ final class BackupFile {
           switch (kind) {
             case DELETION -> new Deletion(readBytes(in.readShort(), Limits.MAX_KEY_BYTES));
             case RELISTING -> new Relisting(in.readUnsignedShort());
-            default -> readEntry(kind);
+            case LARGE_VALUE -> {
+              int valueBytes = in.readInt();
+              yield readEntry(in.readShort(), valueBytes);
+            }
+            default -> readEntry(kind, 0);
           };
       readCheck();
       if (part instanceof Entry entry) {
-        requireIntact(Table.isValue(entry.type, entry.value));
+        requireIntact(Table.isValueOfAnySize(entry.type, entry.value));
         entries++;
       } else if (part instanceof Relisting(int partition)) {
         requireIntact(partition < of.partitions);
@@ -382,13 +349,13 @@ final class BackupFile {
       return part;
     }
 
-    private Entry readEntry(int keyBytes) throws IOException {
+    private Entry readEntry(int keyBytes, int largeBytes) throws IOException {
       int packed = in.readInt();
       long expiresAtMillis = in.readLong();
       requireIntact(packed >= 0 && ValueType.isPacked(packed));
       return new Entry(
           readBytes(keyBytes, Limits.MAX_KEY_BYTES),
-          readBytes(ValueType.lengthOf(packed), Limits.MAX_VALUE_BYTES),
+          readBytes(ValueType.lengthOf(packed) + largeBytes, MAX_LARGE_BYTES),
           expiresAtMillis,
           ValueType.of(packed));
     }

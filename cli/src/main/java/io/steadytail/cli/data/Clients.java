@@ -4,6 +4,7 @@ import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.Ownership;
 import io.steadytail.client.RefusedException;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.protocol.map.ClusterMap;
@@ -13,7 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Java clients for the cluster that a command names. */
-final class Clients {
+public final class Clients {
   private Clients() {}
 
   static SteadytailClient connect(ClusterOptions cluster, Access access, int loops) {
@@ -42,11 +43,30 @@ final class Clients {
     return client;
   }
 
-  static SteadytailClient background(ClusterOptions cluster) {
+  public static SteadytailClient background(ClusterOptions cluster) {
     return connect(cluster, cluster.access(), 1).background();
   }
 
-  static ClusterMap mapOf(SteadytailClient client) {
+  /** With enough loops to move the cluster's data as fast as its shards can. */
+  public static SteadytailClient forBulk(ClusterOptions cluster) {
+    int loops;
+    try (var first = background(cluster)) {
+      loops = Loader.loopsFor(mapOf(first));
+    }
+    return connect(cluster, cluster.access(), loops);
+  }
+
+  /** The same, for writes that need an ownership. {@code first} is a client of that cluster. */
+  public static SteadytailClient forBulk(
+      ClusterOptions cluster, SteadytailClient first, Ownership ownership) {
+    return connect(
+        cluster,
+        cluster.access(),
+        Loader.loopsFor(mapOf(first)),
+        CoordinatorSettings.defaults().withOwnership(ownership));
+  }
+
+  public static ClusterMap mapOf(SteadytailClient client) {
     var lane = client.lanes().getFirst();
     return CompletableFuture.supplyAsync(
             () -> Objects.requireNonNull(lane.maps().current()), lane.loop()::execute)

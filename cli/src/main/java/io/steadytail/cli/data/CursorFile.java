@@ -2,6 +2,7 @@ package io.steadytail.cli.data;
 
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.client.feed.FeedCursor;
+import io.steadytail.core.TextFiles;
 import io.steadytail.server.security.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,13 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A cursor of the feed, in Base64. It is replaced in one step. */
 final class CursorFile {
-  private static final int MOST_BYTES = 8 << 20;
-
   private CursorFile() {}
 
   static FeedCursor load(Path file) throws IOException {
-    try (var in = Files.newInputStream(file)) {
-      return FeedCursor.fromBytes(Base64.getMimeDecoder().decode(in.readNBytes(MOST_BYTES)));
+    try {
+      return FeedCursor.fromBytes(Base64.getMimeDecoder().decode(TextFiles.read(file)));
     } catch (IllegalArgumentException unreadable) {
       throw new CommandFailure("can't read a cursor in " + file + ": " + unreadable.getMessage());
     }

@@ -5,25 +5,21 @@ import io.steadytail.cli.Daemon;
 import io.steadytail.cli.ListenOptions;
 import io.steadytail.cli.Steadytail;
 import io.steadytail.cli.Subcommand;
+import io.steadytail.cli.rehearsal.Rehearsal;
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.Lane;
 import io.steadytail.client.SteadytailClient;
+import io.steadytail.core.Loop;
 import io.steadytail.core.Preload;
-import io.steadytail.protocol.map.Member;
-import io.steadytail.redis.RedisFront;
-import io.steadytail.redis.command.Instance;
-import io.steadytail.redis.route.KeyRouter;
 import io.steadytail.redis.script.Workers;
 import io.steadytail.server.cores.Cores;
 import io.steadytail.server.observe.GatewayObserver;
+import io.steadytail.server.process.Gateway;
 import io.steadytail.server.process.MemoryPlan;
 import io.steadytail.transport.Listener;
 import io.steadytail.transport.Sockets;
 import io.steadytail.transport.Tls;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,44 +50,28 @@ public final class GatewayCommand implements Subcommand {
   public Integer call() throws IOException, InterruptedException {
     Daemon.guardOutput();
     Sockets.requireEpollOnLinux();
+    Cores.startGently(threads);
     Preload.forGateway();
     var access = cluster.access();
     var httpAddress = listen.httpAddress();
     var security = listen.security(access.credentials(), cluster.passwordFile());
+    listen.requireFreePorts(security, port);
     var authenticator = security.authenticator();
     var workers = Workers.start(MemoryPlan.slackBytes(MemoryPlan.totalBytes()));
     var coordinator = CoordinatorSettings.defaults().withZone(zone).withInterpreter(workers);
     try (var client = Clients.connect(cluster, access, threads, coordinator)) {
       // Its connections live on the lanes, so it can't outlast them.
       client.onRestart(Steadytail::halt);
-      List<RedisFront> fronts = new ArrayList<>();
-      var redis = new Instance(workers);
-      List<Listener.Front> doors = new ArrayList<>();
-      List<KeyRouter.Lane> lanes =
-          client.lanes().stream()
-              .map(lane -> new KeyRouter.Lane(lane.loop(), lane.coordinator().sharingArrays()))
-              .toList();
-      Cores.deal(lanes.stream().map(KeyRouter.Lane::loop).toList()).favourLoops();
-      for (Lane lane : client.lanes()) {
-        var router = new KeyRouter(lanes, fronts.size(), client::laneOf);
-        var front =
-            new RedisFront(
-                lane.loop(),
-                router,
-                lane.maps(),
-                authenticator,
-                client.lanes().getFirst()::rights,
-                () -> Member.NONE,
-                redis.join(lane.loop(), () -> null),
-                () -> {}); // A gateway has no background work.
-        fronts.add(front);
-        doors.add(new Listener.Front(lane.loop(), front::install));
-      }
-      Listener listener = listen.open(security, port, doors, Steadytail::halt);
-      Daemon.onExit(() -> stop(listener, fronts, client));
+      boolean isWarm = Rehearsal.ofGateway(threads, access.tls() != null, security.tls() != null);
+      var gateway = new Gateway(client, authenticator, workers);
+      Cores.deal(client.lanes().stream().<Loop>map(Lane::loop).toList())
+          .favourLoops(() -> true, isWarm);
+      Listener listener = listen.open(security, port, gateway.doors(), Steadytail::halt);
+      Daemon.onExit(() -> stop(listener, gateway, client));
       if (httpAddress.isPresent()) {
         var observer =
-            new GatewayObserver(httpAddress.get(), client, listener, redis, security, access.tls());
+            new GatewayObserver(
+                httpAddress.get(), client, listener, gateway.redis(), security, access.tls());
         System.out.println("Serving metrics and health on HTTP port " + observer.port());
       }
       System.out.println("Serving the Redis protocol on " + listen.host() + ":" + listener.port());
@@ -107,11 +87,9 @@ public final class GatewayCommand implements Subcommand {
     }
   }
 
-  private static void stop(Listener listener, List<RedisFront> fronts, SteadytailClient client) {
+  private static void stop(Listener listener, Gateway gateway, SteadytailClient client) {
     listener.close();
-    CompletableFuture.allOf(
-            fronts.stream().map(RedisFront::drain).toArray(CompletableFuture[]::new))
-        .join();
+    gateway.finishCommands();
     client.close(); // It may have releases to send.
   }
 }

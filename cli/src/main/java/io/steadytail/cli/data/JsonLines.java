@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.steadytail.client.Hashes;
-import io.steadytail.client.Sets;
-import io.steadytail.client.SortedSets;
 import io.steadytail.client.feed.FeedEvent;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.collection.WholeValues;
 import java.io.OutputStream;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -74,18 +72,20 @@ final class JsonLines {
       case STRING -> line.put("value", text(put.value()));
       case HASH -> {
         ObjectNode fields = line.putObject("value");
-        Hashes.getAll().on(put).forEach(each -> fields.put(text(each.name()), text(each.value())));
+        WholeValues.membersOf(put.type(), put.value())
+            .forEach(each -> fields.put(text(each.name()), text(each.value())));
       }
       case SET -> {
         ArrayNode members = line.putArray("value");
-        Sets.members().on(put).forEach(member -> members.add(text(member)));
+        WholeValues.membersOf(put.type(), put.value())
+            .forEach(each -> members.add(text(each.name())));
       }
       case SORTED_SET -> {
         ObjectNode scores = line.putObject("value");
-        SortedSets.range(0, -1)
-            .on(put)
-            .forEach(each -> scores.put(text(each.member()), each.score()));
+        WholeValues.membersOf(put.type(), put.value())
+            .forEach(each -> scores.put(text(each.name()), each.score()));
       }
+      default -> throw new IllegalArgumentException("no key has the type " + put.type());
     }
   }
 

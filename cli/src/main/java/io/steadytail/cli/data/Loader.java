@@ -3,9 +3,12 @@ package io.steadytail.cli.data;
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.client.RefusedException;
 import io.steadytail.client.SteadytailClient;
+import io.steadytail.client.quorum.Change;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Command.Restore;
+import io.steadytail.protocol.collection.WholeValues;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import java.math.BigInteger;
@@ -18,8 +21,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes many keys at once, and insists on each. One thread feeds it. */
-final class Loader {
+/** Writes many keys at once, and insists on each. Several threads may feed it. */
+public final class Loader {
   /** They may all wait at one shard that paces them, and with 512 it would take itself for full. */
   private static final int MOST_KEYS = 448;
 
@@ -33,13 +36,24 @@ final class Loader {
 
   private final Patience patience;
   private final ClusterMap map;
+  private final boolean isInUse;
 
   /** By {@link #groupOf}. */
   private final List<Semaphore> places;
 
   private volatile @Nullable RuntimeException failure;
 
-  Loader(SteadytailClient client) {
+  public Loader(SteadytailClient client) {
+    this(client, true);
+  }
+
+  /** For keys that no application uses yet, so that one may be absent while it is replaced. */
+  public static Loader ofUnusedKeys(SteadytailClient client) {
+    return new Loader(client, false);
+  }
+
+  private Loader(SteadytailClient client, boolean isInUse) {
+    this.isInUse = isInUse;
     patience = new Patience(client);
     map = Clients.mapOf(client);
     BigInteger groups =
@@ -62,7 +76,7 @@ final class Loader {
         Math.clamp(shards / 3, 1, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2)));
   }
 
-  void requireEmpty(String remedy) {
+  public void requireEmpty(String remedy) {
     var progress = new Progress();
     long cursor = 0;
     do {
@@ -77,29 +91,34 @@ final class Loader {
   }
 
   /** Waits for room, but not for the write. {@code expiry} is asked at each attempt. */
-  void put(byte[] key, ValueType type, byte[] value, Supplier<Expiry> expiry) {
-    Function<SteadytailClient, CompletableFuture<Boolean>> attempt =
-        client -> write(client, key, type, value, expiry.get());
-    int bytes = key.length + value.length;
-    int taken = 1 + value.length / PLACE_BYTES;
+  public void put(byte[] key, ValueType type, byte[] value, Supplier<Expiry> expiry) {
+    var _ = startPut(key, type, value, expiry);
+  }
+
+  /** The same, for a caller that must know when this one write is saved. */
+  public CompletableFuture<Boolean> startPut(
+      byte[] key, ValueType type, byte[] value, Supplier<Expiry> expiry) {
+    return start(key, value.length, client -> write(client, key, type, value, expiry.get()));
+  }
+
+  public CompletableFuture<Boolean> startDelete(byte[] key) {
+    return start(key, 0, client -> client.deleteAsync(key));
+  }
+
+  private CompletableFuture<Boolean> start(
+      byte[] key, int valueBytes, Function<SteadytailClient, CompletableFuture<Boolean>> attempt) {
+    int bytes = key.length + valueBytes;
+    int taken = Math.min(1 + valueBytes / PLACE_BYTES, MOST_KEYS);
     Semaphore group = places.get(groupOf(key));
     take(group, taken);
-    var _ =
-        patience
-            .start(bytes, attempt)
-            .whenComplete(
-                (_, refusal) -> {
-                  if (refusal == null) {
-                    group.release(taken);
-                  } else {
-                    Thread.startVirtualThread(
-                        () -> repeat(attempt, bytes, () -> group.release(taken)));
-                  }
-                });
+    return patience
+        .start(bytes, attempt)
+        .exceptionallyAsync(_ -> repeat(attempt, bytes), Thread::startVirtualThread)
+        .whenComplete((_, _) -> group.release(taken));
   }
 
   /** Returns once every key is saved. */
-  void finish() {
+  public void finish() {
     places.forEach(group -> take(group, MOST_KEYS));
   }
 
@@ -107,28 +126,43 @@ final class Loader {
     group.acquireUninterruptibly(count);
     RuntimeException first = failure;
     if (first != null) {
+      group.release(count); // Other threads may be waiting to hear of it.
       throw first;
     }
   }
 
-  private static CompletableFuture<Boolean> write(
+  private CompletableFuture<Boolean> write(
       SteadytailClient client, byte[] key, ValueType type, byte[] value, Expiry expiry) {
     if (type == ValueType.STRING) {
       return client.putAsync(key, value, expiry).thenApply(_ -> true);
+    } else if (WholeValues.needsParts(type, value)) {
+      return client.putLargeAsync(key, type, value, expiry).thenApply(_ -> true);
     }
-    // A conditional write can't replace a large string.
+    // A conditional write can't replace a large string, or outrank a failed write. A delete can.
     return client
         .changeAsync(key, List.of(new Restore(type, value, Expiry.lifeOf(expiry))))
+        .thenApply(answers -> answers.getFirst().isDone())
+        .exceptionallyCompose(
+            failure ->
+                !isInUse && isHeldUp(failure)
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure))
         .thenCompose(
-            answers ->
-                answers.getFirst().isDone()
+            isDone ->
+                isDone
                     ? CompletableFuture.completedFuture(true)
                     : client
                         .deleteAsync(key)
                         .thenCompose(_ -> write(client, key, type, value, expiry)));
   }
 
-  private static boolean await(CompletableFuture<Boolean> write) {
+  /** That lasts until a dead node is back, if the earlier write's process died too. */
+  private static boolean isHeldUp(Throwable failure) {
+    return failure.getCause() instanceof RefusedException refused
+        && Change.HELD_UP.equals(refused.getMessage());
+  }
+
+  public static boolean await(CompletableFuture<Boolean> write) {
     try {
       return write.join();
     } catch (CompletionException wrapped) {
@@ -136,14 +170,13 @@ final class Loader {
     }
   }
 
-  private void repeat(
-      Function<SteadytailClient, CompletableFuture<Boolean>> attempt, int bytes, Runnable ended) {
+  private boolean repeat(
+      Function<SteadytailClient, CompletableFuture<Boolean>> attempt, int bytes) {
     try {
-      patience.insist(() -> bytes, client -> await(attempt.apply(client)));
+      return patience.insist(() -> bytes, client -> await(attempt.apply(client)));
     } catch (RuntimeException last) {
       failure = last;
-    } finally {
-      ended.run();
+      throw last;
     }
   }
 }

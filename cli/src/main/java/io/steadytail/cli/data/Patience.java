@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Sends operations as fast as the link carries them, and repeats them while the cluster holds
  * background work back, or a node restarts.
  */
-final class Patience {
+public final class Patience {
   private static final long GIVE_UP_NANOS = Duration.ofMinutes(10).toNanos();
   private static final long NOTICE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
@@ -31,7 +31,7 @@ final class Patience {
   private final Window window;
   private final AtomicLong noticedNanos;
 
-  Patience(SteadytailClient client) {
+  public Patience(SteadytailClient client) {
     this(client::withTimeout, System::nanoTime, System.err::println);
   }
 
@@ -47,7 +47,7 @@ final class Patience {
   }
 
   /** Waits for room for about this many bytes, and starts one attempt. */
-  <T extends @Nullable Object> CompletableFuture<T> start(
+  public <T extends @Nullable Object> CompletableFuture<T> start(
       long bytes, Function<SteadytailClient, CompletableFuture<T>> operation) {
     Window.Turn turn = window.enter(() -> bytes);
     return operation
@@ -62,7 +62,7 @@ final class Patience {
   }
 
   /** {@code bytes} says about how many the next attempt will move. */
-  <T extends @Nullable Object> T insist(
+  public <T extends @Nullable Object> T insist(
       LongSupplier bytes, Function<SteadytailClient, T> operation) {
     long start = clock.getAsLong();
     for (long pause = FIRST_PAUSE_NANOS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_NANOS)) {

@@ -3,7 +3,7 @@ package io.steadytail.cli.data;
 import java.time.Duration;
 
 /** Counts keys, and prints a line about once a second. */
-final class Progress {
+public final class Progress {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final long startNanos = System.nanoTime();
@@ -11,11 +11,11 @@ final class Progress {
   private long keys;
   private long bytes;
 
-  long keys() {
+  public long keys() {
     return keys;
   }
 
-  void add(byte[] key, byte[] value) {
+  public void add(byte[] key, byte[] value) {
     keys++;
     bytes += key.length + value.length;
   }
@@ -30,13 +30,13 @@ final class Progress {
     }
   }
 
-  void say(String doing) {
+  public void say(String doing) {
     if (isDue()) {
       System.err.println(doing);
     }
   }
 
-  void show(double fractionDone) {
+  public void show(double fractionDone) {
     if (isDue()) {
       System.err.printf("%3d%%  %s%n", (int) (100 * fractionDone), summary());
     }
@@ -49,7 +49,7 @@ final class Progress {
     return due;
   }
 
-  String summary() {
+  public String summary() {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     return "%,d keys (%,.1f MiB) in %.1f s".formatted(keys, bytes / (double) (1 << 20), seconds);
   }

@@ -70,11 +70,7 @@ public final class RestoreCommand implements Subcommand {
   }
 
   private void restore(Chain chain) throws IOException {
-    int loops;
-    try (var first = Clients.background(cluster)) {
-      loops = Loader.loopsFor(Clients.mapOf(first));
-    }
-    try (var client = Clients.connect(cluster, cluster.access(), loops).background()) {
+    try (var client = Clients.forBulk(cluster).background()) {
       var loader = new Loader(client);
       if (!overwrite) {
         loader.requireEmpty(

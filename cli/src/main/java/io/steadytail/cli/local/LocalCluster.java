@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.steadytail.cli.CommandFailure;
+import io.steadytail.core.TextFiles;
 import io.steadytail.linux.FolderLock;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.server.security.SecretFiles;
@@ -55,7 +56,9 @@ public record LocalCluster(
     }
     try {
       var saved = new Properties();
-      saved.load(new StringReader(Files.readString(dir.resolve(FILE))));
+      saved.load(new StringReader(TextFiles.read(dir.resolve(FILE))));
+      // Properties keeps trailing blanks, and "true " would be taken for false.
+      saved.replaceAll((_, value) -> value.toString().strip());
       var settings = new TreeMap<String, String>();
       for (String name : saved.stringPropertyNames()) {
         if (name.startsWith(SETTING)) {

@@ -2,6 +2,7 @@ package io.steadytail.cli.local;
 
 import static java.util.stream.Collectors.joining;
 
+import io.steadytail.cli.rehearsal.Rehearsal;
 import io.steadytail.cluster.join.Identity;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.protocol.net.Endpoint;
@@ -99,8 +100,11 @@ record LocalNode(LocalCluster cluster, int index) {
     if (founder) {
       command.add("--found");
     }
+    var builder = new ProcessBuilder(command);
+    // On one machine a quick start matters more than the first minute's latency.
+    builder.environment().putIfAbsent(Rehearsal.VARIABLE, "0s");
     Process process =
-        new ProcessBuilder(command)
+        builder
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(file(".log").toFile()))
@@ -125,7 +129,10 @@ record LocalNode(LocalCluster cluster, int index) {
     File[] parts = file("").toFile().listFiles(File::isDirectory);
     for (File part : parts == null ? new File[0] : parts) {
       try (var files = Files.list(part.toPath())) {
-        if (files.anyMatch(each -> each.toFile().length() > 0)) {
+        // A shard's beat is written from its start.
+        if (files
+            .filter(each -> !each.getFileName().toString().startsWith("beat"))
+            .anyMatch(each -> each.toFile().length() > 0)) {
           return true;
         }
       }

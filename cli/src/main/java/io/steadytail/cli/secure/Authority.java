@@ -1,10 +1,12 @@
 package io.steadytail.cli.secure;
 
 import io.netty.util.NetUtil;
+import io.steadytail.core.TextFiles;
 import io.steadytail.server.config.Values;
 import io.steadytail.server.security.SecretFiles;
 import io.steadytail.transport.Tls;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -58,22 +60,28 @@ public final class Authority {
 
   /** Uses the authority in the folder, or makes one. */
   public static Authority in(Path folder) throws IOException, GeneralSecurityException {
-    var authority = new Authority(folder);
     if (!Files.exists(folder.resolve("ca.pem"))) {
       if (Files.exists(folder.resolve("ca.key"), LinkOption.NOFOLLOW_LINKS)) {
         throw new IOException(
             folder
                 + " has ca.key but not ca.pem. Copy that back, or use an empty folder for a new authority");
       }
-      KeyPair keys = newKeys();
-      var name = new X500Name("CN=Steadytail authority " + UUID.randomUUID());
-      var draft =
-          draft(name, name, keys.getPublic(), AUTHORITY_LIFE)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-      authority.save("ca", sign(draft, keys.getPrivate()), keys.getPrivate());
+      create(folder);
       System.out.println("Made a new authority in " + folder);
     }
+    return new Authority(folder);
+  }
+
+  /** Makes one, in a folder that has none. */
+  public static Authority create(Path folder) throws IOException, GeneralSecurityException {
+    var authority = new Authority(folder);
+    KeyPair keys = newKeys();
+    var name = new X500Name("CN=Steadytail authority " + UUID.randomUUID());
+    var draft =
+        draft(name, name, keys.getPublic(), AUTHORITY_LIFE)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    authority.save("ca", sign(draft, keys.getPrivate()), keys.getPrivate());
     return authority;
   }
 
@@ -189,7 +197,7 @@ public final class Authority {
   }
 
   private <T> T read(String name, Class<T> kind) throws IOException {
-    try (var parser = new PEMParser(Files.newBufferedReader(folder.resolve(name)))) {
+    try (var parser = new PEMParser(new StringReader(TextFiles.read(folder.resolve(name))))) {
       Object content = parser.readObject();
       if (!kind.isInstance(content)) {
         throw new IOException(folder.resolve(name) + " was not written by 'steadytail certs'");

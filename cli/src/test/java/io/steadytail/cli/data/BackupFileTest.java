@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.data.BackupFile.Entry;
-import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.ValueType;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,28 +34,23 @@ class BackupFileTest {
   private Path file;
   private byte[] whole;
 
+  /** As releases before 0.6.0 backed up a cluster that had no change feed. */
+  static void writeInFormat2(Path file, List<Entry> entries) throws IOException {
+    try (var stream = Files.newOutputStream(file)) {
+      var out = new BackupFile.Encoder(stream);
+      out.begin(new BackupFile.Header(2, new UUID(1, 2), BackupFile.Header.FULL, 0));
+      for (Entry entry : entries) {
+        out.add(entry);
+      }
+      out.end();
+    }
+  }
+
   @BeforeEach
   void write() throws IOException {
     file = folder.resolve("backup");
-    try (var writer = new BackupFile.Writer(file, new UUID(1, 2), ClusterVersion.NEWEST)) {
-      for (Entry entry : ENTRIES) {
-        writer.add(entry);
-      }
-      writer.finish();
-    }
+    writeInFormat2(file, ENTRIES);
     whole = Files.readAllBytes(file);
-  }
-
-  @Test
-  void aClusterWithoutTypesIsBackedUpInTheFirstFormat() throws IOException {
-    Path old = folder.resolve("old");
-    try (var writer = new BackupFile.Writer(old, new UUID(1, 2), ClusterVersion.FIRST)) {
-      var hash = new BackupFile.Entry(new byte[1], new byte[1], 0, ValueType.HASH);
-      assertThatThrownBy(() -> writer.add(hash)).hasMessageContaining("start the backup again");
-      writer.finish();
-    }
-
-    assertThat(ByteBuffer.wrap(Files.readAllBytes(old)).getInt(Long.BYTES)).isEqualTo(1);
   }
 
   @Test
@@ -108,15 +101,6 @@ class BackupFileTest {
   }
 
   @Test
-  void anAbandonedBackupLeavesNothing() throws IOException {
-    try (var writer =
-        new BackupFile.Writer(folder.resolve("other"), new UUID(1, 2), ClusterVersion.NEWEST)) {
-      writer.add(ENTRIES.getFirst());
-    }
-    assertThat(folder.toFile().list()).containsExactly("backup");
-  }
-
-  @Test
   void ofBackupsThatRaceForOneNameOneWins() throws Exception {
     try (var threads = Executors.newCachedThreadPool()) {
       for (int round = 0; round < 100; round++) {
@@ -124,10 +108,10 @@ class BackupFileTest {
         var together = new CyclicBarrier(8);
         Callable<Boolean> backup =
             () -> {
-              try (var writer =
-                  new BackupFile.Writer(name, new UUID(1, 2), ClusterVersion.NEWEST)) {
-                together.await();
-                writer.finish();
+              Path partial = Files.createTempFile(folder, "backup", ".partial");
+              together.await();
+              try {
+                BackupFile.publish(partial, name);
                 return true;
               } catch (FileAlreadyExistsException _) {
                 return false;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,6 +161,11 @@ public final class FeedReader {
     return stalledPartitions;
   }
 
+  /** The partitions with no pass under way, so that their next events are yet to be read. */
+  public IntStream betweenPasses() {
+    return all.stream().filter(track -> !track.isInRound).mapToInt(track -> track.partition);
+  }
+
   /** Call it when the sink has room again. */
   public void resume() {
     largeReads.resume();
@@ -278,6 +284,7 @@ public final class FeedReader {
         return;
       }
       for (Track track : passes.keySet()) {
+        track.isInRound = true;
         if (track.awaitsListing()) {
           track.listedAmong = listings;
         }
@@ -319,6 +326,7 @@ public final class FeedReader {
       List<Track> hungry = new ArrayList<>();
       passes.forEach(
           (track, pass) -> {
+            track.isInRound = false;
             noteSkip(pass);
             track.end(pass, step);
             if (track.wasListedTooSlowly()) {

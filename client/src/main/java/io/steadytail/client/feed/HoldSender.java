@@ -99,7 +99,7 @@ public final class HoldSender {
     Map<ShardLinks.Shard, List<Reached>> byShard = new LinkedHashMap<>();
     for (int partition : partitions) {
       Progress progress = acknowledged.of(partition);
-      for (Member voter : Track.votersOf(map, partition)) {
+      for (Member voter : ShardLinks.votersOf(map, partition)) {
         byShard
             .computeIfAbsent(links.to(voter.endpointOf(partition)), shard -> new ArrayList<>())
             .add(new Reached(partition, progress.era(), Math.max(0, progress.asOfMillis())));

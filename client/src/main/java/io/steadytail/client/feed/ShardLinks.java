@@ -1,6 +1,5 @@
 package io.steadytail.client.feed;
 
-import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.map.ClusterMap;
@@ -11,6 +10,7 @@ import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.quorum.Reply;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A reader's own links, so that no application's request waits behind a page. */
-final class ShardLinks {
+public final class ShardLinks {
   private static final long LONGEST_WAIT_NANOS = 60_000_000_000L;
 
   /** A round trip that takes longer is taken for distance. */
@@ -35,7 +35,7 @@ final class ShardLinks {
   private final Map<Endpoint, Shard> shards = new LinkedHashMap<>();
   private long nextId;
 
-  ShardLinks(Loop loop, Network network, long leastWaitNanos) {
+  public ShardLinks(Loop loop, Network network, long leastWaitNanos) {
     this.loop = loop;
     this.network = network;
     this.leastWaitNanos = Math.min(leastWaitNanos, LONGEST_WAIT_NANOS);
@@ -43,11 +43,25 @@ final class ShardLinks {
     nextId = loop.random().nextLong();
   }
 
-  Shard to(Endpoint endpoint) {
+  /** Two members at one address are one process, which must not vote twice. */
+  public static List<Member> votersOf(ClusterMap map, int partition) {
+    List<Member> members = new ArrayList<>();
+    for (int node : map.placements().get(partition).voters()) {
+      Member member = map.member(node);
+      if (member != null
+          && member.status() != Member.Status.REMOVED
+          && members.stream().noneMatch(other -> other.address().equals(member.address()))) {
+        members.add(member);
+      }
+    }
+    return members;
+  }
+
+  public Shard to(Endpoint endpoint) {
     return shards.computeIfAbsent(endpoint, Shard::new);
   }
 
-  void keepOnlyThoseIn(ClusterMap map) {
+  public void keepOnlyThoseIn(ClusterMap map) {
     for (Endpoint endpoint : List.copyOf(shards.keySet())) {
       Member member = map.named(endpoint.node());
       if (member == null
@@ -64,7 +78,7 @@ final class ShardLinks {
   }
 
   /** One shard, and the calls that it has not answered. */
-  final class Shard implements Receiver {
+  public final class Shard implements Receiver {
     private final Link link;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private long waitNanos = leastWaitNanos;
@@ -76,7 +90,7 @@ final class ShardLinks {
     }
 
     /** One that has let a call time out must first answer an empty one. */
-    boolean isUsable() {
+    public boolean isUsable() {
       if (silent && calls.isEmpty() && isUp()) {
         call(
             id -> new FeedMessage.Ask(id, new byte[0], false, 0, List.of()),
@@ -91,7 +105,7 @@ final class ShardLinks {
     }
 
     /** {@code done} runs later, once, with null if no answer came. */
-    void call(LongFunction<Message> request, Consumer<@Nullable Message> done) {
+    public void call(LongFunction<Message> request, Consumer<@Nullable Message> done) {
       long sentNanos = loop.nowNanos();
       call(
           request,
@@ -129,7 +143,7 @@ final class ShardLinks {
     }
 
     private boolean isUp() {
-      return link.isUp() && link.versions().newest() >= ClusterVersion.FEED;
+      return link.isUp();
     }
 
     private void end(long id, @Nullable Message reply) {

@@ -31,6 +31,8 @@ final class Track {
   /** How many partitions of its source were being listed when its own listing began. */
   int listedAmong = Integer.MAX_VALUE;
 
+  boolean isInRound;
+
   private final Laps laps = new Laps();
 
   /** Whether it is to end, even if that takes a walk through all its keys. */
@@ -220,7 +222,7 @@ final class Track {
 
   /**
    * A shard ranks the same for all its partitions, so that their values, which share its log, are
-   * read together. Two members at one address are one process, which must not vote twice.
+   * read together.
    */
   @SuppressWarnings("ReferenceEquality") // Comparing whole maps would cost far more than a pass.
   private void follow(ClusterMap map, ShardLinks links) {
@@ -228,7 +230,7 @@ final class Track {
       return;
     }
     mapOfVoters = map;
-    List<Member> members = votersOf(map, partition);
+    List<Member> members = ShardLinks.votersOf(map, partition);
     members.sort(
         Comparator.<Member>comparingInt(member -> (member.id() + member.shardOf(partition)) % 3)
             .thenComparingInt(Member::id));
@@ -236,18 +238,5 @@ final class Track {
         members.stream()
             .map(member -> new Voter(member.id(), links.to(member.endpointOf(partition))))
             .toList();
-  }
-
-  static List<Member> votersOf(ClusterMap map, int partition) {
-    List<Member> members = new ArrayList<>();
-    for (int node : map.placements().get(partition).voters()) {
-      Member member = map.member(node);
-      if (member != null
-          && member.status() != Member.Status.REMOVED
-          && members.stream().noneMatch(other -> other.address().equals(member.address()))) {
-        members.add(member);
-      }
-    }
-    return members;
   }
 }

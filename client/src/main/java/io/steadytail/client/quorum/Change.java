@@ -6,6 +6,9 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.tail.Route;
 import io.steadytail.client.tally.ReadTally;
+import io.steadytail.core.ClusterVersion;
+import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Answers;
@@ -29,11 +32,15 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One conditional request (C3). It reads the key, which answers commands that would change nothing.
- * Others are {@link HandOver handed over} to a replica, which proposes them. Those that nearly
- * always change the key are handed over unread, and read only if they are sent back (C12).
+ * One conditional request (C3). It reads the key, and {@link HandOver hands} the commands to a
+ * replica, which proposes them. Those that nearly always change the key are handed over unread, and
+ * read only if they are sent back (C12). The read answers commands that would change nothing, once
+ * a replica has found that no failed write can still take effect (C16).
  */
 public final class Change {
+  /** Why a request is refused if a plain write outranks all that it could start from (C3). */
+  public static final String HELD_UP = "an earlier write of the key may yet take effect";
+
   /**
    * The callers of one request. Its outcome answers the last {@link #commands}, or any earlier ones
    * that were {@linkplain #onProposing proposed}.
@@ -50,6 +57,9 @@ public final class Change {
 
     /** The last {@link #commands} may be applied from now on, whoever leaves meanwhile. */
     void onProposing();
+
+    /** Nothing that was proposed has been applied, or ever will be. */
+    void onReleased();
 
     /** Whether every caller of the last {@link #commands} still waits. */
     @Override
@@ -98,11 +108,17 @@ public final class Change {
   public void start() {
     beganNanos = context.loop.nowNanos();
     List<Command> commands = batch.commands();
-    if (background || isWorthReadingFor(commands)) {
+    if (background || (!goesToAChain(commands) && isWorthReadingFor(commands))) {
       readFirst();
     } else {
       handOver(commands, Version.ABSENT, Request.Change.UNREAD);
     }
+  }
+
+  /** A slot's home needs no read, and only an unread request has room for its birth (S6). */
+  private boolean goesToAChain(List<Command> commands) {
+    return context.routes.clusterVersion() >= ClusterVersion.RELEASE_0_6
+        && commands.stream().anyMatch(Commands::isWrite);
   }
 
   /** Only a read says whether a fixed time has passed, as any script may need to know. */
@@ -171,13 +187,22 @@ public final class Change {
     var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis(), mark.type());
     Predicate<Watch> unchanged =
         watch -> watch.isStill(mark.version(), content.exists(), mark.stamp().era(), losses);
-    if (Commands.haveScript(commands)) {
+    if (content.isOnlyInPages() || mayOutgrowAnArray(content, commands)) {
+      handOver(commands, mark.version(), era);
+    } else if (Commands.haveScript(commands)) {
       var job = Interpreter.Job.of(key, commands, content, time.knownMillis(), unchanged);
       Interpreter interpreter = context.settings.interpreter();
-      interpreter.run(job, context.loop, tried -> conclude(commands, mark.version(), tried));
+      interpreter.run(job, context.loop, tried -> conclude(commands, mark, tried));
     } else {
-      conclude(commands, mark.version(), tryOn(content, commands, unchanged));
+      conclude(commands, mark, tryOn(content, commands, unchanged));
     }
+  }
+
+  /** A trial on the array would refuse at its limit, which the replicas' pages don't have. */
+  private boolean mayOutgrowAnArray(Content content, List<Command> commands) {
+    return content.type() != ValueType.STRING
+        && context.routes.clusterVersion() >= ClusterVersion.RELEASE_0_6
+        && content.valueBytes() + Commands.bytes(commands) > Limits.MAX_CHANGED_VALUE_BYTES / 4;
   }
 
   /** Like a plain write, that stores its expiry whatever the time, and no answer depends on it. */
@@ -190,18 +215,35 @@ public final class Change {
     return batch.commands().stream().map(each -> Commands.asOf(surelyPassed, each)).toList();
   }
 
-  private void conclude(List<Command> commands, Version mark, Commands.Applied tried) {
+  private void conclude(List<Command> commands, Held mark, Commands.Applied tried) {
     if (tried.changes()) {
-      handOver(commands, mark, era);
+      handOver(commands, mark.version(), era);
+    } else if (mustSettle(commands, tried.answers(), mark)) {
+      var check = new DoubtCheck(commands, mark.version(), tried.answers());
+      send(Request.Change.DOUBT_CHECK, mark.version(), Request.Change.UNREAD, check);
     } else {
       batch.succeeded(tried.answers());
     }
   }
 
+  /** No round starts from a value that is too large, and it outranks all that started earlier. */
+  private static boolean mustSettle(List<Command> commands, List<Answer> answers, Held mark) {
+    for (int i = 0; i < commands.size(); i++) {
+      if (Commands.isWrite(commands.get(i)) && answers.get(i).status() == Answer.Status.SKIPPED) {
+        return mark.type() != ValueType.STRING
+            || mark.valueBytes() <= Limits.MAX_CHANGED_VALUE_BYTES;
+      }
+    }
+    return false;
+  }
+
   private void handOver(List<Command> commands, Version mark, int itsEra) {
     context.counters.add(Count.PROPOSALS);
+    send(commands, mark, itsEra, new Proposal());
+  }
+
+  private void send(List<Command> commands, Version mark, int itsEra, Proposal proposal) {
     var request = new Request.Change(0, key, coordinator, number, mark, itsEra, commands, 0);
-    var proposal = new Proposal();
     handOver =
         new HandOver(context, request, background, beganNanos, deadlineNanos, proposal)
             .following(handOver);
@@ -212,7 +254,7 @@ public final class Change {
   private void refuseTheHurried() {
     long now = context.loop.nowNanos();
     Route route = context.routes.ofSlot(Slots.of(key), now);
-    if (route != null && route.requests.areLimited(now)) {
+    if (route != null && route.requests.arePressed(now)) {
       batch.refuseThoseDueBy(now + route.nanosFor(HandOver.STEPS, now), Entrance.OVERLOADED);
     }
   }
@@ -274,7 +316,29 @@ public final class Change {
     }
   }
 
-  private final class Proposal implements HandOver.Listener {
+  /** If it is sent back, the commands take a round after all, which ends the doubt. */
+  private final class DoubtCheck extends Proposal {
+    private final List<Command> commands;
+    private final Version mark;
+    private final List<Answer> answers;
+
+    DoubtCheck(List<Command> commands, Version mark, List<Answer> answers) {
+      this.commands = commands;
+      this.mark = mark;
+      this.answers = answers;
+    }
+
+    @Override
+    public void succeeded(Optional<KeptAnswers> cleared) {
+      if (cleared.isPresent()) {
+        batch.succeeded(answers);
+      } else {
+        handOver(commands, mark, era);
+      }
+    }
+  }
+
+  private class Proposal implements HandOver.Listener {
     private final List<byte[]> shown = new ArrayList<>();
 
     @Override
@@ -293,6 +357,11 @@ public final class Change {
         shown.add(answers);
       }
       batch.onProposing();
+    }
+
+    @Override
+    public void onReleased() {
+      batch.onReleased();
     }
 
     @Override

@@ -35,12 +35,6 @@ public final class Context {
   final Alarms alarms;
   final Entrance entrance;
 
-  /** Writes pass this one first, so that no read waits in line for a slow log. */
-  final Entrance storeEntrance;
-
-  /** Writes that have their version, while their voters have too many stores in flight. */
-  final Lines heldWrites;
-
   private final BusySpell spell = new BusySpell();
   private long nextWriter;
   private int pending;
@@ -59,8 +53,6 @@ public final class Context {
     overdue = new Overdue(settings.hedging(), patience, counters, hedges, retries);
     alarms = new Alarms(loop);
     entrance = new Entrance(loop);
-    storeEntrance = new Entrance(loop);
-    heldWrites = new Lines(loop);
   }
 
   /** A call that shares another's requests still earns its share of retries. */
@@ -106,7 +98,7 @@ public final class Context {
     if (nextWriter == 0) {
       nextWriter = loop.random().nextLong();
     }
-    return nextWriter++;
+    return nextWriter++ + routes.salt();
   }
 
   /**
@@ -150,5 +142,6 @@ public final class Context {
     pending--;
     pendingBytes -= bytes;
     Invariant.check(pending >= 0 && pendingBytes >= 0, "an operation leaves once");
+    entrance.lookSoon();
   }
 }

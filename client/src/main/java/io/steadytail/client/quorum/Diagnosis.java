@@ -106,6 +106,7 @@ final class Diagnosis {
           "takes no hashes, sets, scripts or WATCH until 'steadytail upgrade finish' has run";
       case TOO_OLD -> "has an answer that this client is too old for: upgrade the client";
       case READ_ONLY -> "is read-only (a standby, or closed)";
+      case RELEASED -> "has handed the request back";
       case FORBIDDEN -> "forbids it";
     };
   }

@@ -12,17 +12,20 @@ import io.steadytail.client.tail.Peer;
 import io.steadytail.client.tail.ReplicaChoice.Errand;
 import io.steadytail.client.tail.Route;
 import io.steadytail.client.tally.ReadTally;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.protocol.quorum.Time;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The way that most reads go: one voter gives the value, another the version, in time, and they
- * agree. That needs no seats, tally or plan, which would be most of a read's cost.
+ * agree. That needs no seats, tally or plan, which would be most of a read's cost. Where the last
+ * read ended by proxy, it asks the proxy and its seconder instead.
  *
  * <p>It sends what a {@link Read} would. At anything else it becomes one, which inherits its calls
  * and replies, so no request is repeated. See journal/redis-cost.md.
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class FirstRound extends Alarmed implements Call.Caller {
   private final Context context;
   private final byte[] key;
+  private final List<Command> query;
   private final int slot;
   private final int callers;
   private final long startNanos;
@@ -54,6 +58,7 @@ final class FirstRound extends Alarmed implements Call.Caller {
   private FirstRound(
       Context context,
       byte[] key,
+      List<Command> query,
       int slot,
       int callers,
       long deadlineNanos,
@@ -62,6 +67,7 @@ final class FirstRound extends Alarmed implements Call.Caller {
       long now) {
     this.context = context;
     this.key = key;
+    this.query = query;
     this.slot = slot;
     this.callers = callers;
     this.deadlineNanos = deadlineNanos;
@@ -74,6 +80,7 @@ final class FirstRound extends Alarmed implements Call.Caller {
   static boolean tryStart(
       Context context,
       byte[] key,
+      List<Command> query,
       int slot,
       int callers,
       long deadlineNanos,
@@ -91,15 +98,19 @@ final class FirstRound extends Alarmed implements Call.Caller {
       free |= route.voter(index).isUp() ? 1 << index : 0;
     }
     return Integer.bitCount(free) >= 2
-        && new FirstRound(context, key, slot, callers, deadlineNanos, outcome, route, now)
+        && new FirstRound(context, key, query, slot, callers, deadlineNanos, outcome, route, now)
             .start(free, now);
   }
 
   private boolean start(int free, long now) {
-    source = context.choice.ownStandby(route, free, slot, now);
-    ownCacheFirst = source != NONE;
-    int diskMicros = Request.Read.CACHE_ONLY;
-    if (!ownCacheFirst) {
+    boolean byProxy =
+        route.proxy() != NONE
+            && isFit(free, route.proxy(), now)
+            && isFit(free, route.seconder(), now);
+    source = byProxy ? route.proxy() : context.choice.ownStandby(route, free, slot, now);
+    ownCacheFirst = !byProxy && source != NONE;
+    int diskMicros = byProxy ? Request.Read.ANY_WAIT : Request.Read.CACHE_ONLY;
+    if (source == NONE) {
       source = context.choice.pick(route, free, slot, Errand.VALUE, now);
       diskMicros = context.choice.diskMicros(route, source, now);
     }
@@ -114,9 +125,17 @@ final class FirstRound extends Alarmed implements Call.Caller {
     context.alarms.set(this, dueNanos, now);
     if (!ownCacheFirst) {
       context.counters.add(Count.VALUE_REQUESTS);
-      askForVersion(now);
+      if (byProxy) {
+        askWitness(route.seconder(), Want.TO_SECOND, now);
+      } else {
+        askForVersion(now);
+      }
     }
     return true;
+  }
+
+  private boolean isFit(int free, int voter, long now) {
+    return (free & 1 << voter) != 0 && !route.voter(voter).condition.isSilent(now);
   }
 
   private void askForVersion(long now) {
@@ -124,9 +143,13 @@ final class FirstRound extends Alarmed implements Call.Caller {
     for (int index = 0; index < route.size(); index++) {
       others |= index != source && route.voter(index).isUp() ? 1 << index : 0;
     }
-    witness = context.choice.pick(route, others, slot, Errand.VERSION, now);
+    askWitness(context.choice.pick(route, others, slot, Errand.VERSION, now), Want.VERSION, now);
+  }
+
+  private void askWitness(int voter, Want want, long now) {
+    witness = voter;
     if (witness != NONE) {
-      versionCall = send(witness, Want.VERSION, Kind.VERSION, Request.Read.ANY_WAIT, now);
+      versionCall = send(witness, want, Kind.VERSION, Request.Read.ANY_WAIT, now);
     }
     route.probeSilent(key, now);
     if (versionCall == null) {
@@ -138,7 +161,7 @@ final class FirstRound extends Alarmed implements Call.Caller {
     Peer peer = route.voter(voter);
     int budgetMicros = Operation.budgetMicros(deadlineNanos, now);
     var read = new Request.Read(peer.nextId(), key, want, false, false, budgetMicros, diskMicros);
-    Call call = peer.send(read, kind, this, now);
+    Call call = peer.send(want == Want.VALUE ? read.with(query) : read, kind, this, now);
     if (call != null) {
       context.counters.add(Count.FIRST_REQUESTS);
     }
@@ -182,11 +205,14 @@ final class FirstRound extends Alarmed implements Call.Caller {
       becomeRead(now);
       return;
     }
+    if (version.role() != Held.Role.SECONDER) {
+      route.forgetProxy();
+    }
     context.flux.record(slot, false);
     context.alarms.cancel(this);
     context.releaseValues(heldBytes);
     context.leave(0);
-    route.requests.leave(1, now - startNanos);
+    route.requests.leave(1, true, now);
     outcome.succeeded(Read.found(value, time));
   }
 
@@ -222,6 +248,7 @@ final class FirstRound extends Alarmed implements Call.Caller {
     context.alarms.unlink(this);
     context.releaseValues(heldBytes);
     var read = new Read(context, key, slot, true, callers, false, deadlineNanos, outcome);
+    read.query = query;
     if (!ownCacheFirst) {
       read.values.onFirstSent();
     }

@@ -8,9 +8,11 @@ import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tail.Condition;
 import io.steadytail.client.tail.ReplicaChoice;
 import io.steadytail.client.tally.Votes;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.KeptAnswers;
+import io.steadytail.protocol.change.Transactions;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Pending.Stage;
@@ -46,9 +48,14 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
     /** The request may now be applied. {@code answers} are this round's, if they are long. */
     void onConfirming(byte @Nullable [] answers);
 
+    /** No confirmation so far can lead to anything. */
+    void onReleased();
+
     /** The request's commands, less those of the callers who have left. */
     List<Command> stillAwaited();
   }
+
+  private record Question(int seat, long ticket, int number) {}
 
   private final Listener listener;
   private final long halfwayNanos;
@@ -61,6 +68,11 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
   private final Votes<Reply.Stored> none = new Votes<>();
 
   private Request.Change request;
+
+  /** It is added to the coordinator's id, and is fixed once a proposer has spoken. */
+  private long salt;
+
+  private boolean hasHeard;
   private @Nullable Seat proposer;
   private int sends;
   private int sentBackBy = -1;
@@ -70,6 +82,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
   private Reply.@Nullable Pending note;
 
   private Reply.@Nullable Pending confirmed;
+  private boolean hasConfirmedSeveral;
   private long confirmedNanos;
   private boolean hasQueued;
 
@@ -86,6 +99,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
     halfwayNanos = beganNanos + (deadlineNanos - beganNanos) / 2;
     bearableNanos = Math.min(context.patience.roundNanos(), (deadlineNanos - beganNanos) / 4);
     this.request = request;
+    salt = context.routes.salt();
     bytes = (int) Commands.bytes(request.commands());
     workNanos = Commands.likelyNanos(request.commands());
   }
@@ -93,7 +107,9 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
   @Override
   void record(Seats seats, Seat seat, Reply reply, long now) {
     if (reply instanceof Reply.Changed changed) {
-      context.patience.recordRound(atWorkNanos(now));
+      if (!request.isDoubtCheck()) {
+        context.patience.recordRound(atWorkNanos(now));
+      }
       note = seat == proposer ? null : note;
       succeed(Optional.of(changed.answers()));
     }
@@ -101,11 +117,28 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
 
   @Override
   void plan(Seats seats, long now) {
+    if (takesItBack(seats)) {
+      succeed(Optional.empty());
+      return;
+    }
+    // Only now is there a map, which a process that has just started may have lacked.
+    if (Transactions.isOne(request.commands())
+        && context.routes.clusterVersion() < ClusterVersion.RELEASE_0_6) {
+      fail(Failure.REFUSED, Transactions.NOT_UPGRADED);
+      return;
+    }
     if (isTooLateToBegin(now)) {
       fail(Failure.REFUSED, CROWDED);
       return;
     }
-    if (request.isUnread() && proposer != null && hasSentItBack(seats, proposer)) {
+    if (mayShareItsId(now)) {
+      startOver(); // No copy under the old id can be confirmed from here on.
+      sends = 0;
+      wake(now);
+      return;
+    }
+    salt = sends == 0 ? context.routes.salt() : salt;
+    if (mayBeSentBack() && proposer != null && hasSentItBack(seats, proposer)) {
       note = null;
       sentBackBy = proposer.index;
       succeed(Optional.empty());
@@ -125,6 +158,32 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
     seats.probeSilent(request.key(), now);
   }
 
+  /** If the only copy that was confirmed can't be applied, the request may yet be refused (S2). */
+  private boolean takesItBack(Seats seats) {
+    for (Seat seat : seats.all) {
+      if (seat.declined == Reply.Reason.RELEASED && confirmed != null && !hasConfirmedSeveral) {
+        confirmed = null;
+        sentBackBy = (seat.index + 1) % seats.all.length;
+        listener.onReleased();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** No read of one key helps a request on several, so that only goes to another replica. */
+  private boolean mayBeSentBack() {
+    return request.isUnread() && !Transactions.isOne(request.commands());
+  }
+
+  /** A clone of the process may have sent its first copy, on a link that had already ended. */
+  private boolean mayShareItsId(long now) {
+    return !hasHeard
+        && sends > 0
+        && salt != context.routes.salt()
+        && (proposer == null || !isAtWork(proposer, now));
+  }
+
   /** One that has no vote says nothing of the key, so the other two may still take it unread. */
   private static boolean hasSentItBack(Seats seats, Seat seat) {
     boolean hasNoVote =
@@ -136,6 +195,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
 
   /** Returns whether that replica should keep the request. */
   boolean onPending(Seat seat, Call call, Reply.Pending heard, long now) {
+    hasHeard = true;
     boolean asks = heard.stage() == Stage.ASKING;
     if (asks && !request.isUnread() && !hasOwnMark(heard)) {
       // That copy was sent unread. Its mark may be from after the request was applied (C12).
@@ -153,10 +213,24 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
     seat.call = seat.call == null ? call : seat.call;
     note = heard;
     hasQueued |= heard.stage() == Stage.QUEUED;
-    if (asks) {
-      answer(seat, heard, now);
-    }
+    answerIfAsked(now);
     return true;
+  }
+
+  /** The question shows that its round has promises, which fix the result's rank (C3). */
+  private void answerIfAsked(long now) {
+    Seat seat = proposer;
+    Reply.Pending asked = note;
+    if (seat == null || asked == null || asked.stage() != Stage.ASKING) {
+      return;
+    }
+    Clearance needed = seat.clearance();
+    if (needed == null
+        || needed.isGivenFor(
+            new Question(seat.index, asked.ticket(), asked.question()),
+            () -> answerIfAsked(context.loop.nowNanos()))) {
+      answer(seat, asked, now);
+    }
   }
 
   private boolean hasOwnMark(Reply.Pending asked) {
@@ -180,6 +254,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
       goOnWithoutThoseWhoLeft(seat, now);
     } else if (confirmed != null || hasTimeFor(stepsOnceConfirmed(seat, now), now)) {
       request = request.withMark(asked.mark(), asked.era());
+      hasConfirmedSeveral |= confirmed != null && confirmed.ticket() != asked.ticket();
       confirmed = asked;
       confirmedNanos = now;
       listener.onConfirming(asked.value());
@@ -189,7 +264,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
 
   /** A reply's time is one wait in a queue if one stands, and otherwise a whole round trip. */
   private static int stepsOnceConfirmed(Seat seat, long now) {
-    return seat.route().requests.areLimited(now)
+    return seat.route().requests.arePressed(now)
         ? STEPS_ONCE_CONFIRMED
         : ROUND_TRIPS_ONCE_CONFIRMED;
   }
@@ -204,7 +279,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
       fail(Failure.REFUSED, Outcome.GONE);
       return;
     }
-    request = copy(0, rest, now);
+    request = copy(0, request.coordinator(), rest, now);
     sentBackBy = asking.index;
     startOver(); // No copy that has been sent can be confirmed from here on.
     wake(now);
@@ -286,14 +361,14 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
 
   @Override
   Request voteRequest(long id, boolean hedge, long now) {
-    return copy(id, request.commands(), now);
+    return copy(id, request.coordinator() + salt, request.commands(), now);
   }
 
-  private Request.Change copy(long id, List<Command> commands, long now) {
+  private Request.Change copy(long id, long coordinator, List<Command> commands, long now) {
     return new Request.Change(
         id,
         request.key(),
-        request.coordinator(),
+        coordinator,
         request.number(),
         request.mark(),
         request.era(),

@@ -5,8 +5,10 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
+import io.steadytail.client.tail.Place;
 import io.steadytail.client.tail.ReplicaChoice.Errand;
 import io.steadytail.client.tail.Route;
+import io.steadytail.client.tail.Windows;
 import io.steadytail.client.tally.Votes;
 import io.steadytail.core.Invariant;
 import io.steadytail.protocol.quorum.Reply;
@@ -35,6 +37,9 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   /** Any step may meet a hiccup. With a short timeout, a quarter of it must do. */
   private static final long LEAST_LEFT_NANOS = 100 * MILLI;
 
+  /** See {@link #yieldPlace}. A quicker operation is spared the bookkeeping. */
+  private static final long HELD_UP_NANOS = 50 * MILLI;
+
   /** Enough for any read that is only chasing a hot key. Later requests back off. */
   private static final int PROMPT_ASKS = 4;
 
@@ -54,8 +59,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   /** How long this loop, and no replica, has kept it waiting. */
   private long oversleptNanos;
 
-  private Entrance.@Nullable Place place;
-  private Entrance.@Nullable Place storePlace;
+  private @Nullable Place place;
   private boolean done;
   private boolean paused;
   private boolean resting;
@@ -125,6 +129,11 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return false;
   }
 
+  /** How long to leave alone a seat that has just declined. */
+  long restNanos(Seat seat, long backoffNanos, long now) {
+    return backoffNanos;
+  }
+
   /** Runs before its caller hears of a failure. */
   void onFailure() {}
 
@@ -132,14 +141,13 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return deadlineNanos - now;
   }
 
+  final long timeoutNanos() {
+    return deadlineNanos - startNanos;
+  }
+
   /** How many times it waits in the replicas' queues, from its beginning to its answer. */
   int weight() {
     return 1;
-  }
-
-  /** A large value takes other links, and its time tells of its size. */
-  boolean storesSmallValue() {
-    return false;
   }
 
   /** Whether it is the rest of a request that has been admitted. */
@@ -155,7 +163,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
    */
   final boolean hasTimeFor(int steps, long now) {
     long leftNanos = leftNanos(now);
-    if (leftNanos < Math.min((deadlineNanos - startNanos) / 4, LEAST_LEFT_NANOS)) {
+    if (spareNanos(now) < 0) {
       fail(Failure.REFUSED, "the replicas answered too near the deadline");
     } else if (current != null && leftNanos < current.route.nanosFor(steps, now)) {
       fail(Failure.REFUSED, Entrance.OVERLOADED);
@@ -163,9 +171,14 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return !done;
   }
 
+  /** How long until {@link #hasTimeFor} refuses it, however quick the replicas are. */
+  final long spareNanos(long now) {
+    return leftNanos(now) - Math.min(timeoutNanos() / 4, LEAST_LEFT_NANOS);
+  }
+
   /** Since it began, less its wait to be admitted. */
   final long atWorkNanos(long now) {
-    return now - (place == null ? startNanos : place.sinceNanos());
+    return now - (place == null ? startNanos : place.sinceNanos);
   }
 
   final boolean isHalfwayToDeadline(long now) {
@@ -201,7 +214,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   final Seats takeOver(Route route, long sinceNanos, long alarmNanos, long now) {
     startNanos = sinceNanos;
     dueNanos = alarmNanos;
-    place = new Entrance.Place(route.requests, weight(), sinceNanos);
+    place = new Place(route.requests, weight(), sinceNanos);
     Seats seats = new Seats(this, route, now);
     current = seats;
     return seats;
@@ -252,7 +265,6 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     if (current != null) {
       current.abandonCalls();
       context.entrance.forget(this);
-      context.storeEntrance.forget(this);
       forgetVotes();
     }
     current = null;
@@ -330,7 +342,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
 
   final void succeed(T result) {
     accountIfSlow();
-    finish();
+    finish(true);
     outcome.succeeded(result);
   }
 
@@ -355,7 +367,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   final void fail(Failure failure, String reason) {
     if (!done) {
       accountIfSlow();
-      finish();
+      finish(false);
       onFailure();
       context.counters.add(mayHaveApplied() ? Count.UNCERTAIN : Count.REFUSED);
       outcome.failed(mayHaveApplied() ? Failure.UNCERTAIN : failure, reason);
@@ -383,7 +395,10 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
         plan(seats, now);
       }
       resting = false;
+      yieldPlace(seats, now);
       wait = context.overdue.nanosUntilDue(seats, now);
+    } else if (seats != null) {
+      wait = context.entrance.nanosUntilDue(this, now);
     }
     if (wait == Long.MAX_VALUE) {
       wait = idleNanos(now);
@@ -399,27 +414,38 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     if (background || place != null) {
       return true;
     }
-    Route route = seats.route;
-    // A write that would be refused at its last step is refused now, when that costs nothing.
-    if (storesSmallValue() && !hasTimeFor(weight(), now)) {
-      return false;
-    }
-    if (storePlace == null && storesSmallValue()) {
-      if (!context.storeEntrance.admits(seats, route.stores, now)) {
-        return false;
-      }
-      storePlace = Entrance.Place.take(route.stores, weight(), now);
-    }
-    if (hasBegun() || context.entrance.admits(seats, route.requests, now)) {
-      place = Entrance.Place.take(route.requests, weight(), now);
+    Windows windows = windowsOf(seats.route);
+    if (hasBegun() || context.entrance.admits(seats, windows, now)) {
+      windows.enter(weight());
+      place = new Place(windows, weight(), now);
     }
     return place != null;
   }
 
+  private Windows windowsOf(Route route) {
+    return weight() > 1 ? route.stores : route.requests;
+  }
+
+  /**
+   * An operation that is held up is in no queue at the voters that have answered it. Otherwise the
+   * keys that have no quorum would fill the windows of all the others.
+   */
+  private void yieldPlace(Seats seats, long now) {
+    if (!done
+        && place != null
+        && now - place.sinceNanos >= HELD_UP_NANOS
+        && place.windows == windowsOf(seats.route)) {
+      place.countAt(seats.where(seat -> seat.mayHoldRequest(now)));
+      context.entrance.lookSoon();
+    }
+  }
+
   private String whyTooLate(long now) {
-    return oversleptNanos > (now - startNanos) / 2
-        ? "the deadline passed because this client's own loop was saturated or paused"
-        : "the deadline passed: " + Diagnosis.of(current, now);
+    if (oversleptNanos > (now - startNanos) / 2) {
+      return "the deadline passed because this client's own loop was saturated or paused";
+    }
+    return "the deadline passed: "
+        + (context.entrance.holds(this) ? Entrance.OVERLOADED : Diagnosis.of(current, now));
   }
 
   private void accountIfSlow() {
@@ -431,17 +457,14 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     }
   }
 
-  private void finish() {
+  private void finish(boolean served) {
     Invariant.check(!done, "an operation has one outcome");
     done = true;
     startOver();
     context.alarms.cancel(this);
     context.leave(bytes());
     if (place != null) {
-      place.leave(context.loop.nowNanos());
-    }
-    if (storePlace != null) {
-      storePlace.leave(place == null ? storePlace.sinceNanos() : context.loop.nowNanos());
+      place.leave(served, context.loop.nowNanos());
     }
   }
 
@@ -453,7 +476,8 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     seat.declined = reason;
     // A replica drops a value only when its log is far behind, and sending it again is costly.
     int attempt = seat.asks + (reason == Reason.BUSY && mayHaveApplied() ? 4 : 0);
-    seat.restUntilNanos = seat.isHopeless() ? deadlineNanos : now + backoffNanos(attempt);
+    seat.restUntilNanos =
+        seat.isHopeless() ? deadlineNanos : now + restNanos(seat, backoffNanos(attempt), now);
     if (reason == Reason.CATCHING_UP || reason == Reason.NOT_VOTER) {
       seats.route.avoid(seat.index, now);
     }

@@ -72,7 +72,10 @@ final class Overdue {
     }
     long waited = now - call.notedNanos();
     long unexplained = call.unexplainedNanos(now);
-    if (call.isOpen() && (isWithinARound(seats, waited) || isInQueue(seats, waited, now))) {
+    if (call.isOpen()
+        && (isWithinARound(seats, waited)
+            || isInQueue(seats, waited, now)
+            || isStalled(seats, seat, call, now))) {
       return;
     }
     if (!call.isOpen()
@@ -110,6 +113,23 @@ final class Overdue {
     return (uploads ? seat.peer.isSending() : seat.forValue && seat.peer.isReceiving())
         && call.isOpen()
         && !seats.operation.isHalfwayToDeadline(now);
+  }
+
+  /**
+   * In a stall of all replicas, a call waits in a socket. A copy would wait in another, and only
+   * lengthen the backlog. If the call was lost, the answer to a later one or to a probe shows that.
+   */
+  private static boolean isStalled(Seats seats, Seat seat, Call call, long now) {
+    return seat.peer.condition.isDead(now)
+        && !seat.peer.condition.hasAnsweredSince(call.sentNanos())
+        && seats.where(other -> mayStandIn(other, seat, now)) == 0;
+  }
+
+  private static boolean mayStandIn(Seat other, Seat silent, long now) {
+    return other != silent
+        && other.call == null
+        && other.peer.isUp()
+        && !other.peer.condition.isSilent(now);
   }
 
   private static boolean isWithinARound(Seats seats, long waited) {
@@ -226,11 +246,13 @@ final class Overdue {
   /**
    * Nodes drop hedges on the word of most clients, but each client refuses by itself. One that
    * holds requests back hedges only around a replica far slower than the rest, whose reads would
-   * fill its window.
+   * fill its window. One that refuses does not hedge even then.
    */
   private static boolean isShort(Seats seats, Seat late, long now) {
     return seats.route.disksAreShort(now)
-        || ((seats.route.requests.arePressed(now) || seats.route.stores.arePressed(now))
+        || seats.route.requests.overrunNanos(now) > 0
+        || seats.route.stores.overrunNanos(now) > 0
+        || (seats.route.requests.arePressed(now)
             && !seats.route.requests.standsOut(late.index, now));
   }
 

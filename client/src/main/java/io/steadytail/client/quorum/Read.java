@@ -10,12 +10,14 @@ import io.steadytail.client.tally.ReadTally;
 import io.steadytail.client.tally.ReadTally.Need;
 import io.steadytail.client.tally.Votes;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.protocol.quorum.Time;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gets a read what its {@link ReadTally} says that it needs. */
@@ -38,8 +40,11 @@ public final class Read extends Operation<@Nullable Found> {
     }
   }
 
+  private static final String OVERTAKEN = "plain writes keep overtaking conditional ones";
+
   private final byte[] key;
   private final boolean withValue;
+  List<Command> query = List.of();
   final ValueRequests values;
 
   private Want voteWant = Want.VERSION;
@@ -55,6 +60,7 @@ public final class Read extends Operation<@Nullable Found> {
   private int valueBytes;
   private int heldBytes;
   private boolean compared;
+  private Version loneResult = Version.ABSENT;
 
   Read(
       Context context,
@@ -77,6 +83,7 @@ public final class Read extends Operation<@Nullable Found> {
       Context context,
       byte[] key,
       boolean withValue,
+      List<Command> query,
       int callers,
       boolean background,
       long deadlineNanos,
@@ -87,9 +94,11 @@ public final class Read extends Operation<@Nullable Found> {
     int slot = Slots.of(key);
     if (!withValue
         || background
-        || !FirstRound.tryStart(context, key, slot, callers, deadlineNanos, outcome, now)) {
-      new Read(context, key, slot, withValue, callers, background, deadlineNanos, outcome)
-          .start(now);
+        || !FirstRound.tryStart(context, key, query, slot, callers, deadlineNanos, outcome, now)) {
+      var read =
+          new Read(context, key, slot, withValue, callers, background, deadlineNanos, outcome);
+      read.query = query;
+      read.start(now);
     }
   }
 
@@ -163,6 +172,9 @@ public final class Read extends Operation<@Nullable Found> {
     }
     valueBytes = Math.max(valueBytes, held.valueBytes());
     tally.add(seat.index, held);
+    if (held.role() == Held.Role.SECONDER) {
+      seats.route.avoid(seat.index, now);
+    }
     if (held.role() == Held.Role.PROXY
         && voteWant == Want.VERSION
         && (onReply == null || onReply.acceptsAProxy())) {
@@ -218,7 +230,8 @@ public final class Read extends Operation<@Nullable Found> {
   }
 
   Request.Read valueRequest(long id, boolean hedge, int diskMicros, long now) {
-    return new Request.Read(id, key, Want.VALUE, hedge, background, budgetMicros(now), diskMicros);
+    return new Request.Read(id, key, Want.VALUE, hedge, background, budgetMicros(now), diskMicros)
+        .with(query);
   }
 
   @Override
@@ -259,9 +272,16 @@ public final class Read extends Operation<@Nullable Found> {
   private void conclude(Seats seats, long now) {
     Held answer = tally.answer();
     boolean mayHaveExpired = ReadTally.mayHaveExpired(answer, time);
-    if (bar != null && !bar.isReachedBy(answer.version())) {
-      // The write is nearly always just about to be stored.
-      readAgain("an earlier write of the key may yet take effect", now);
+    if (tally.isALoneResult() && !answer.version().equals(loneResult)) {
+      // Votes that are asked for from now on meet its second's claim, or the plain write.
+      loneResult = answer.version();
+      readAgain(OVERTAKEN, now);
+    } else if (bar != null && !bar.isReachedBy(answer.version())) {
+      if (onReply != null && onReply.replacesTheValue()) {
+        fail(Failure.REFUSED, Change.HELD_UP); // Its caller can outrank that write with a delete.
+      } else {
+        readAgain(Change.HELD_UP, now); // The write is nearly always just about to be stored.
+      }
     } else if (time.settled()
         && (mayHaveExpired || (onReply != null && onReply.rejectsTheTimes()))) {
       readAgain(EXPIRING, now);
@@ -281,6 +301,9 @@ public final class Read extends Operation<@Nullable Found> {
   private void end(Seats seats, @Nullable Found found, long now) {
     if (votes().quorum() != 0) {
       seats.avoidOutvoted(now);
+      seats.route.forgetProxy();
+    } else {
+      seats.route.rememberProxy(tally.proxyVoter(), tally.seconder());
     }
     succeed(found);
   }

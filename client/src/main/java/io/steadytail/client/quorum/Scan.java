@@ -168,6 +168,7 @@ public final class Scan implements Outcome<Listing.Page> {
             context,
             key,
             false,
+            List.of(),
             1,
             background,
             deadlineNanos,

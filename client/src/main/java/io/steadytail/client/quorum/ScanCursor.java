@@ -37,9 +37,4 @@ public final class ScanCursor {
     boolean shortened = (cursor & 1) == 1 && cursor >>> CURSOR_BITS == 0;
     return shortened ? (cursor - 1) << DROPPED_BITS : cursor;
   }
-
-  /** How much of a whole scan lies before the cursor, from 0 to 1. */
-  public static double progress(long cursor, int partitions) {
-    return (double) positionOf(cursor) / Keys.END / partitions;
-  }
 }

@@ -47,6 +47,10 @@ final class Seat implements Call.Caller {
     return seats.route;
   }
 
+  @Nullable Clearance clearance() {
+    return seats.clearance();
+  }
+
   int bit() {
     return 1 << index;
   }
@@ -56,6 +60,11 @@ final class Seat implements Call.Caller {
         && now - restUntilNanos >= 0
         && peer.isUp()
         && (unanswered == 0 || last == null || peer.condition.mayHaveLost(last.sentNanos(), now));
+  }
+
+  /** Whether a request of this step may wait at the replica, now or later. */
+  boolean mayHoldRequest(long now) {
+    return peer.isUp() && (asks == 0 || unanswered > 0 || peer.condition.isDead(now));
   }
 
   /** Whether asking again can't help within a deadline. */

@@ -1,6 +1,7 @@
 package io.steadytail.client.quorum;
 
 import io.steadytail.client.Count;
+import io.steadytail.client.Ownership;
 import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tail.Peer;
@@ -18,6 +19,7 @@ final class Seats {
   final Seat[] all;
 
   private final Context context;
+  private @Nullable Clearance clearance;
 
   Seats(Operation<?> operation, Route route, long now) {
     this.operation = operation;
@@ -32,6 +34,9 @@ final class Seats {
 
   /** Sends a request that carries the peer's next id. If the link won't take it, the seat rests. */
   boolean send(Seat seat, Request request, Kind kind, Count why, long now) {
+    if (request instanceof Request.Write write && !mayStore(write)) {
+      return false;
+    }
     Call call =
         operation.isDone()
             ? null
@@ -46,6 +51,15 @@ final class Seats {
     }
     context.counters.add(why);
     return true;
+  }
+
+  /** Null unless the coordinator's writes need an {@link Ownership}. */
+  @Nullable Clearance clearance() {
+    Ownership ownership = context.settings.ownership();
+    if (clearance == null && ownership != null) {
+      clearance = new Clearance(this, ownership);
+    }
+    return clearance;
   }
 
   Seat first(int set) {
@@ -94,15 +108,6 @@ final class Seats {
     return where(seat -> seat.call != null && !context.patience.isLate(seat.call, now));
   }
 
-  /** Whether the voters that have more stores in flight leave too few for a quorum. */
-  boolean storeMoreThan(int stores, long now) {
-    int set = 0;
-    for (Seat seat : all) {
-      set |= seat.peer.storesInFlight(now) > stores ? seat.bit() : 0;
-    }
-    return areNeeded(set);
-  }
-
   int where(Predicate<Seat> test) {
     int set = 0;
     for (Seat seat : all) {
@@ -136,8 +141,11 @@ final class Seats {
     }
   }
 
-  private boolean areNeeded(int set) {
-    return set != 0 && Integer.bitCount(~set & where(seat -> seat.peer.isUp())) < 2;
+  /** A value is offered only once two voters have reserved its version under that fence (R1). */
+  private boolean mayStore(Request.Write write) {
+    Clearance needed = clearance();
+    return needed == null
+        || needed.isGivenFor(write.fence(), () -> operation.wake(context.loop.nowNanos()));
   }
 
   private int slot() {

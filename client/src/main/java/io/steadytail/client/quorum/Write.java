@@ -39,10 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class Write extends Operation<Boolean> {
   private static final int BULKY_BYTES = 64 << 10;
 
-  /** It usually takes two, but can't know that when it is admitted. */
-  private static final int MOST_STEPS = 3;
-
-  private static final int STORES_IN_FLIGHT = 1024;
+  private static final int USUAL_STEPS = 2;
 
   private enum Phase {
     /** Two voters each reserve the key's next version. The write takes the higher. */
@@ -74,6 +71,11 @@ public final class Write extends Operation<Boolean> {
   private int proposalsAsked;
 
   private long writer;
+
+  /** The coordinator's, when the writer was drawn. */
+  private long salt;
+
+  private boolean hasHeard;
   private @Nullable Item item;
   private int era;
   private boolean existed;
@@ -89,7 +91,7 @@ public final class Write extends Operation<Boolean> {
       long deadlineNanos,
       Outcome<Boolean> outcome) {
     super(context, Slots.of(key), background, deadlineNanos, outcome);
-    writer = context.newWriter();
+    drawWriter();
     this.key = key;
     this.value = value;
     this.type = type;
@@ -124,12 +126,7 @@ public final class Write extends Operation<Boolean> {
 
   @Override
   int weight() {
-    return MOST_STEPS;
-  }
-
-  @Override
-  boolean storesSmallValue() {
-    return bytes() < BULKY_BYTES;
+    return USUAL_STEPS;
   }
 
   @Override
@@ -148,7 +145,6 @@ public final class Write extends Operation<Boolean> {
 
   @Override
   void forgetVotes() {
-    context.heldWrites.forget(this);
     versions.clear();
     permit.clear();
     acknowledgements.clear();
@@ -156,6 +152,7 @@ public final class Write extends Operation<Boolean> {
 
   @Override
   void record(Seats seats, Seat seat, Reply reply, long now) {
+    hasHeard = true;
     if (item == null && reply instanceof Held held) {
       weighProposal(seats, seat, held, now);
     } else if (item != null && reply instanceof Reply.Reserved reserved) {
@@ -190,6 +187,10 @@ public final class Write extends Operation<Boolean> {
 
   @Override
   Request voteRequest(long id, boolean hedge, long now) {
+    if (!hasHeard && salt != context.routes.salt()) {
+      // A clone of the process may have the old writer, so that one is not released either.
+      drawWriter();
+    }
     Want want = value == null ? Want.TO_DELETE : Want.TO_WRITE;
     return item == null
         ? new Request.Read(
@@ -234,6 +235,22 @@ public final class Write extends Operation<Boolean> {
     return askToVote(seats, seat, Count.WRITE_HEDGES, now);
   }
 
+  /**
+   * A shard that has long been catching up will hardly be done in a moment. But nobody knows when
+   * it will, so the write is not refused: it asks again halfway to its last chance, and not after.
+   */
+  @Override
+  long restNanos(Seat seat, long backoffNanos, long now) {
+    if (sent || seat.declined != Reason.CATCHING_UP) {
+      return backoffNanos;
+    }
+    long spareNanos = spareNanos(now);
+    return spareNanos < backoffNanos
+        ? leftNanos(now)
+        : Math.max(
+            backoffNanos, Math.min(seat.peer.condition.catchingUpNanos(now), spareNanos) / 2);
+  }
+
   @Override
   void onFailure() {
     if (asked != null && !sent && mayHaveReserved(asked)) {
@@ -248,12 +265,17 @@ public final class Write extends Operation<Boolean> {
       return false;
     }
     releaseAt(asked).run();
-    writer = context.newWriter();
+    drawWriter();
     proposalsAsked = 0;
     item = null;
     copies = null;
     startOver();
     return true;
+  }
+
+  private void drawWriter() {
+    salt = context.routes.salt();
+    writer = context.newWriter();
   }
 
   private boolean mayHaveReserved(Seats seats) {
@@ -293,11 +315,8 @@ public final class Write extends Operation<Boolean> {
   private void planProposals(Seats seats, long now) {
     if (versions.quorum() != 0) {
       awaitTheTime(seats, now);
-    } else if (asked != null
-        || !context.heldWrites.holds(seats, seats.storeMoreThan(STORES_IN_FLIGHT, now))) {
+    } else {
       gather(seats, now);
-    } else if (isHalfwayToDeadline(now)) {
-      fail(Failure.REFUSED, "the replicas are overloaded: too many writes wait for them");
     }
   }
 
@@ -392,7 +411,7 @@ public final class Write extends Operation<Boolean> {
     item = new Item(key, version, expiresAtMillis(basis.time().millis()), value, type);
     era = basis.era();
     existed = basis.existed();
-    if (atWorkNanos(now) > leftNanos(now) / 2 && !seats.route.requests.areLimited(now)) {
+    if (leftNanos(now) < seats.route.nanosFor(1, now) && !seats.route.requests.haveQueue(now)) {
       // One more step tells a pause that is over from a queue, while the write can still be
       // refused.
       startOver();

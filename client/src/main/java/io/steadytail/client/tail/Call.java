@@ -45,7 +45,7 @@ public final class Call {
   boolean open = true;
   boolean hedge;
   boolean store;
-  boolean reserves;
+  boolean countsAsLost;
 
   Call(Kind kind, long sentNanos, long graceNanos, @Nullable Caller caller) {
     this.kind = kind;

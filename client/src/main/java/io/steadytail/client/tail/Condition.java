@@ -22,13 +22,16 @@ public final class Condition {
   /** A slow disk explains the silence of a few calls. Among more, some would be cached. */
   private static final int EXCUSED_CALLS = 3;
 
-  private static final Load COLD = new Load(0, 0, 0, false, false, false);
+  /** What a shard that can't vote is taken to say. */
+  private static final Load COLD = new Load(0, 0, 0, false, false, false, Load.USUAL_PLACES);
+
   private static final long NEVER = Long.MIN_VALUE;
 
   private final Patience patience;
 
   private Load load = Load.NONE;
   private long loadNanos;
+  private long queuedSinceNanos;
   private long usualNanos;
   private long timedNanos;
   private long heardNanos;
@@ -42,6 +45,10 @@ public final class Condition {
   private int unheard;
   private long busyNanos;
 
+  // The first and the latest "catching up" of a spell of them.
+  private long behindSinceNanos;
+  private long behindNanos;
+
   // When a read's reply, and a reply that needs no disk, were first due since the last.
   private long owedNanos = NEVER;
   private long challengedNanos = NEVER;
@@ -53,10 +60,16 @@ public final class Condition {
     askedNanos = now - FRESH_NANOS;
     timedNanos = now;
     busyNanos = now - FRESH_NANOS;
+    behindNanos = now - FRESH_NANOS;
   }
 
   public Load load(long now) {
     return knowsLoad(now) ? load : Load.NONE;
+  }
+
+  /** For how long its replies have all said that its loop has a queue. */
+  long queuedNanos(long now) {
+    return knowsLoad(now) ? loadNanos - queuedSinceNanos : 0;
   }
 
   boolean knowsLoad(long now) {
@@ -94,6 +107,11 @@ public final class Condition {
     return now - busyNanos < FRESH_NANOS;
   }
 
+  /** How long it has kept saying that it is catching up, as far back as news counts. */
+  public long catchingUpNanos(long now) {
+    return now - behindNanos < FRESH_NANOS ? Math.min(now - behindSinceNanos, FRESH_NANOS) : 0;
+  }
+
   /**
    * How long to wait for a reply before the request is taken for lost. Reads are served in order,
    * so only the disk can explain one that a later request has overtaken.
@@ -109,7 +127,16 @@ public final class Condition {
    * is about to show whether the shard is there. Copies would only lengthen a stall's backlog.
    */
   public boolean mayHaveLost(long sentNanos, long now) {
-    return reachedNanos - sentNanos >= 0 || now - askedNanos >= patience.lostNanos();
+    return hasAnsweredSince(sentNanos) || unaskedNanos(now) >= patience.lostNanos();
+  }
+
+  /** Whether it has answered a request that was sent then or later. */
+  public boolean hasAnsweredSince(long sentNanos) {
+    return reachedNanos - sentNanos >= 0;
+  }
+
+  long unaskedNanos(long now) {
+    return now - askedNanos;
   }
 
   boolean isChallenged() {
@@ -144,10 +171,12 @@ public final class Condition {
   void answered(Call call, Reply reply, long now) {
     reachedNanos = call.sentNanos - reachedNanos > 0 ? call.sentNanos : reachedNanos;
     if (reply instanceof Reply.Held held) {
-      hear(held.load(), now);
+      hear(held.role() == Reply.Held.Role.SECONDER ? COLD : held.load(), now);
     } else if (reply instanceof Reply.Declined declined) {
       if (declined.reason() == Reason.CATCHING_UP) {
         hear(COLD, now);
+        behindSinceNanos = now - behindNanos < FRESH_NANOS ? behindSinceNanos : now;
+        behindNanos = now;
       } else if (declined.reason() == Reason.BUSY && !call.hedge && call.kind != Kind.UNTIMED) {
         busyNanos = now;
       }
@@ -155,6 +184,7 @@ public final class Condition {
   }
 
   private void hear(Load fresh, long now) {
+    queuedSinceNanos = fresh.keepsUp() || load(now).keepsUp() ? now : queuedSinceNanos;
     load = fresh;
     loadNanos = now;
   }

@@ -41,10 +41,6 @@ final class OpenCalls {
     return open - untimed;
   }
 
-  int others() {
-    return untimed;
-  }
-
   void add(Call call) {
     if (nextId - oldestId == ring.length) {
       sweep(call.sentNanos);

@@ -19,23 +19,28 @@ public final class Peer {
   /** A window hides the wait that there would be, and the node must go on shedding for it. */
   private static final int SWAMPED_MICROS = 1_000_000;
 
+  /** It outlasts the time between two reports. */
+  private static final long PRESSED_NANOS = 400_000_000;
+
   public final Condition condition;
-  private final Transit transit = new Transit();
-  final Window requests = new Window(Window.Tuning.REQUESTS, transit);
-  final Window stores = new Window(Window.Tuning.STORES, transit);
+  final Window requests;
+  final Window stores;
   final Endpoint endpoint;
+  final Losses losses;
 
   private final int nodeId;
   private final Loop loop;
   private final Network network;
   private final Patience patience;
   private final Counters counters;
+  private final Runnable onConnected;
   private final OpenCalls calls;
   private final LatencyReport report;
   private final Releases releases;
   private final Link link;
 
   private long probedNanos;
+  private long pressedNanos;
   private boolean down;
   private @Nullable Peer bulk;
 
@@ -45,7 +50,9 @@ public final class Peer {
       Loop loop,
       Network network,
       Patience patience,
-      Counters counters) {
+      Counters counters,
+      Runnable onConnected) {
+    this.onConnected = onConnected;
     this.nodeId = nodeId;
     this.endpoint = endpoint;
     this.loop = loop;
@@ -55,9 +62,13 @@ public final class Peer {
     long now = loop.nowNanos();
     releases = new Releases(loop);
     condition = new Condition(patience, now);
+    requests = new Window(condition, null, now);
+    stores = new Window(condition, requests, now);
     calls = new OpenCalls(loop.random().nextLong());
+    losses = new Losses(calls, condition, patience, now);
     report = new LatencyReport(now);
     probedNanos = now - patience.lostNanos();
+    pressedNanos = now - PRESSED_NANOS;
     link = network.connect(endpoint, new Replies());
   }
 
@@ -86,7 +97,7 @@ public final class Peer {
   /** A second link to the same shard, so that reads don't queue behind large values. */
   public Peer bulk() {
     if (bulk == null) {
-      bulk = new Peer(nodeId, endpoint, loop, network, patience, counters);
+      bulk = new Peer(nodeId, endpoint, loop, network, patience, counters, onConnected);
     }
     return bulk;
   }
@@ -101,9 +112,7 @@ public final class Peer {
     // The report waits for a request, so that it costs no packet of its own.
     if (report.isDue(now)) {
       int micros = report.takeMicros(now);
-      link.send(
-          new Request.Latency(
-              requests.isPressed(now) || stores.isPressed(now) ? SWAMPED_MICROS : micros));
+      link.send(new Request.Latency(isPressed(now) ? SWAMPED_MICROS : micros));
     }
     if (!link.send(request)) {
       return null;
@@ -112,7 +121,7 @@ public final class Peer {
     call.id = nextId();
     call.hedge = request instanceof Request.Read read && read.hedge();
     call.store = request instanceof Request.Write;
-    call.reserves = request instanceof Request.Read read && read.writer() != Request.Read.NO_WRITER;
+    losses.update(now);
     calls.add(call);
     condition.sent(call);
     return call;
@@ -123,14 +132,21 @@ public final class Peer {
    * rare, since it will have those of hundreds of clients to answer just when it is behind.
    */
   public void probeIfSilent(byte[] key, long now) {
-    if (condition.silentNanos(now) < patience.frozenNanos()) {
-      return;
-    }
-    long interval =
-        Math.clamp(condition.silentNanos(now) / 4, patience.lostNanos(), 4 * patience.lostNanos());
-    if ((!condition.isChallenged() || condition.isDead(now)) && now - probedNanos >= interval) {
+    if (isDueForProbe(now)) {
       probe(key, now);
     }
+  }
+
+  /** Once it seems dead, any other request does a probe's work. */
+  boolean isDueForProbe(long now) {
+    long silentNanos = condition.silentNanos(now);
+    if (silentNanos < patience.frozenNanos()) {
+      return false;
+    }
+    long interval = Math.clamp(silentNanos / 4, patience.lostNanos(), 4 * patience.lostNanos());
+    return condition.isChallenged()
+        ? condition.isDead(now) && condition.unaskedNanos(now) >= interval
+        : now - probedNanos >= interval;
   }
 
   /** Asks for something that a live replica answers at once. */
@@ -162,15 +178,23 @@ public final class Peer {
     releases.unlessTaken(call.id, release);
   }
 
-  /** Writes, and the few other requests that wait for a sync. */
-  public int storesInFlight(long now) {
-    calls.forgetOld(now);
-    return calls.others();
-  }
-
   int readsInFlight(long now) {
     calls.forgetOld(now);
     return calls.reads();
+  }
+
+  /** Hears that its queue holds operations back in this client. */
+  void notePressed(long now) {
+    pressedNanos = now;
+  }
+
+  boolean isPressed(long now) {
+    return now - pressedNanos < PRESSED_NANOS;
+  }
+
+  /** What its last reply took, if replies keep waiting in a queue, or else zero. */
+  long queueNanos(long now) {
+    return requests.isSlow(now) ? requests.replies.latestNanos(now) : 0;
   }
 
   boolean seemsDown(long now) {
@@ -215,24 +239,20 @@ public final class Peer {
       // In a queue that outlasts their calls, replies would otherwise tell of no delay at all.
       long tookNanos = calls.forgottenNanos(reply.id(), now);
       if (tookNanos > 0) {
-        (reply instanceof Reply.Stored ? stores : requests).record(tookNanos, now);
+        (reply instanceof Reply.Stored ? stores : requests).replies.record(tookNanos, now);
       }
       return;
     }
     call.tookNanos = now - call.sentNanos;
     condition.answered(call, reply, now);
+    losses.onAnswered(call, reply instanceof Reply.Stored);
     releases.onAnswered(call);
     if (call.kind != Kind.UNTIMED) {
       time(call, reply, now);
     } else if (call.store && reply instanceof Reply.Stored) {
-      stores.follow(requests);
-      stores.record(call.tookNanos, now);
+      stores.replies.record(call.tookNanos, now);
     } else if (reply instanceof Reply.Reserved) {
-      requests.record(call.tookNanos, now);
-      stores.follow(requests);
-    }
-    if (reply instanceof Reply.Reserved || (call.reserves && reply instanceof Reply.Held)) {
-      stores.widenForLink(requests, call.tookNanos, now);
+      requests.replies.record(call.tookNanos, now);
     }
     if (call.caller != null) {
       call.caller.answered(call, reply, now);
@@ -263,15 +283,11 @@ public final class Peer {
         && held.valueBytes() >= Bulky.LARGE_BYTES) {
       return;
     }
-    transit.hear(
-        waitNanos,
-        reply instanceof Reply.Held held
-            && held.load().keepsUp()
-            && !held.load().shortOfDisk()
-            && loop.keepsUp());
-    requests.record(waitNanos, now);
-    stores.follow(requests);
-    if (reply instanceof Reply.Held) {
+    requests.replies.record(waitNanos, now);
+    if (reply instanceof Reply.Held held) {
+      if (held.load().keepsUp()) {
+        requests.replies.recordUnqueued(waitNanos);
+      }
       condition.waited(call, waitNanos, now);
       if (!link.isLocal()) { // Half of a node's replies are its own, and say nothing of the others.
         patience.record(waitNanos);
@@ -301,6 +317,7 @@ public final class Peer {
     @Override
     public void onUp(Link up) {
       down = false;
+      onConnected.run();
       releases.send(up);
     }
 

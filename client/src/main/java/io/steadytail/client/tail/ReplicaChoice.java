@@ -42,6 +42,9 @@ public final class ReplicaChoice {
   /** A replica that is warming up gets more than its share only if the others are swamped. */
   private static final long WARMING_COST_NANOS = 40_000_000;
 
+  /** A replica that loses one call in a hundred decides the p99, so that costs the slack. */
+  private static final long LOSS_COST_NANOS = 100 * SLACK_NANOS;
+
   /** About one turn of a busy loop. Waits shorter than this tell no replica from another. */
   private static final long TURN_NANOS = 300_000;
 
@@ -145,7 +148,9 @@ public final class ReplicaChoice {
 
   /** The one cost. Versions can go anywhere, so they also even out the requests in flight. */
   private static long cost(Route route, Peer peer, int slot, Errand errand, long now) {
-    long wait = Math.max(peer.condition.waitNanos(now), peer.requests.delayNanos(now));
+    long wait =
+        Math.max(peer.condition.waitNanos(now), peer.queueNanos(now))
+            + (long) (peer.losses.share(now) * LOSS_COST_NANOS);
     long cost =
         switch (errand) {
           case VERSION -> Math.max(wait, TURN_NANOS) * (1 + peer.readsInFlight(now));
@@ -179,8 +184,6 @@ public final class ReplicaChoice {
       return Standing.NOT_VOTING;
     }
     // Costs stop growing at about this wait, so a longer queue is passed over like silence.
-    return peer.requests.delayNanos(now) > Condition.LONGEST_WAIT_NANOS
-        ? Standing.SILENT
-        : Standing.WELL;
+    return peer.queueNanos(now) > Condition.LONGEST_WAIT_NANOS ? Standing.SILENT : Standing.WELL;
   }
 }

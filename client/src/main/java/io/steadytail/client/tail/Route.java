@@ -8,16 +8,17 @@ public final class Route {
   private static final long AVOID_NANOS = 250_000_000;
   private static final int PLACES = 3;
 
-  /** For every operation, since all wait for the replicas' loops. */
+  /** For reads. Its replies are all those that wait only for the replicas' loops. */
   public final Windows requests;
 
-  /** For plain writes, which also wait for their logs. */
+  /** For writes, so that no read waits in line for a slow log. */
   public final Windows stores;
 
   private final Routes table;
   private final int partition;
   private final Placement placement;
   private final int epoch;
+  private final Voters shards;
   private final Peer[] voters;
 
   /** Two bits for each of the three members: one more than its index among the voters. */
@@ -38,6 +39,7 @@ public final class Route {
     this.partition = partition;
     this.placement = placement;
     epoch = placement.epoch(); // Every reply asks, and would miss the cache for it.
+    this.shards = shards;
     voters = shards.peers;
     requests = shards.requests;
     stores = shards.stores;
@@ -59,9 +61,29 @@ public final class Route {
     return own != ReplicaChoice.NONE;
   }
 
-  /** What so many steps may now take, of which the last waits for the logs. */
+  /**
+   * The time to allow for so many steps, of which the last waits for the logs: what the next reply
+   * should take, and half again of the longest delay that has lasted. In a flood, a slow reply is
+   * taken for a queue at once.
+   */
   public long nanosFor(int steps, long now) {
-    return Math.max(requests.nanosFor(steps, now), stores.nanosFor(1, now));
+    long stepNanos = requests.lastingNanos(now);
+    long lastingNanos = Math.max(stepNanos, stores.lastingNanos(now));
+    long latestNanos =
+        stores.overrunNanos(now) > 0
+            ? Math.max(requests.latestNanos(now), stores.latestNanos(now))
+            : Math.max(requests.nextNanos(now), stores.nextNanos(now));
+    return (steps - 1) * stepNanos + latestNanos + Math.min(lastingNanos, latestNanos) / 2;
+  }
+
+  /**
+   * The same for an operation that has yet to begin. The margin is wider, so that few begin and
+   * then have no time to store.
+   */
+  public long nanosToBegin(int steps, long now) {
+    long stepNanos = requests.nextNanos(now);
+    long lastNanos = Math.max(stepNanos, steps > 1 ? stores.nextNanos(now) : 0);
+    return (steps - 1) * stepNanos + 2 * lastNanos;
   }
 
   public int size() {
@@ -128,6 +150,28 @@ public final class Route {
     avoidUntilNanos[index] = now + AVOID_NANOS;
   }
 
+  /**
+   * The voter that ended the last read of these shards by voting for its stopped partner too, or
+   * {@link ReplicaChoice#NONE}. It only tells whom to ask first.
+   */
+  public int proxy() {
+    return shards.proxy;
+  }
+
+  /** The voter that seconded the {@link #proxy}. */
+  public int seconder() {
+    return shards.seconder;
+  }
+
+  public void rememberProxy(int proxy, int seconder) {
+    shards.proxy = proxy;
+    shards.seconder = seconder;
+  }
+
+  public void forgetProxy() {
+    shards.proxy = ReplicaChoice.NONE;
+  }
+
   /** One short disk does not count, since the other two take its reads and make the quorums. */
   public boolean disksAreShort(long now) {
     int count = 0;
@@ -139,11 +183,45 @@ public final class Route {
 
   /** See {@link Peer#probeIfSilent}. */
   public void probeSilent(byte[] key, long now) {
+    if (allSeemDead(now)) {
+      probeOneOfAll(key, now);
+      return;
+    }
     for (Peer voter : voters) {
       if (voter.condition.isSilent(now)
           && !requests.explain(voter.condition.silentNanos(now), now)) {
         voter.probeIfSilent(key, now);
       }
+    }
+  }
+
+  private boolean allSeemDead(long now) {
+    for (Peer voter : voters) {
+      if (voter.isUp() && !voter.condition.isDead(now)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * They probably have one trouble, so they take turns, and one answer brings probes of the rest.
+   */
+  private void probeOneOfAll(byte[] key, long now) {
+    Peer next = null;
+    for (Peer voter : voters) {
+      if (!voter.isUp()) {
+        continue;
+      }
+      if (!voter.isDueForProbe(now)) {
+        return;
+      }
+      if (next == null || voter.condition.unaskedNanos(now) > next.condition.unaskedNanos(now)) {
+        next = voter;
+      }
+    }
+    if (next != null && !requests.explain(next.condition.silentNanos(now), now)) {
+      next.probe(key, now);
     }
   }
 

@@ -48,6 +48,7 @@ public final class Routes {
   /** The count of maps when the last one with other members came. */
   private long membersChangedAt;
 
+  private long salt;
   private boolean connected;
   private boolean closed;
 
@@ -70,6 +71,24 @@ public final class Routes {
   public void follow() {
     maps.subscribe(ignored -> connectIfSmall());
     connectIfSmall();
+  }
+
+  /**
+   * Part of every id that must be this coordinator's alone. It is drawn anew with each connection,
+   * since a clone of the process has all its memory, but must connect again.
+   */
+  public long salt() {
+    return salt;
+  }
+
+  private void drawSalt() {
+    salt = loop.entropy();
+  }
+
+  /** The cluster's version by the latest map, or zero. */
+  public int clusterVersion() {
+    ClusterMap latest = maps.current();
+    return latest == null ? 0 : latest.clusterVersion();
   }
 
   /** Zero until there is a map. */
@@ -263,7 +282,14 @@ public final class Routes {
     return peers.computeIfAbsent(
         keyOf(member.id(), shard),
         ignored ->
-            new Peer(member.id(), member.endpointOf(shard), loop, network, patience, counters));
+            new Peer(
+                member.id(),
+                member.endpointOf(shard),
+                loop,
+                network,
+                patience,
+                counters,
+                this::drawSalt));
   }
 
   private static boolean isPresent(Member member) {

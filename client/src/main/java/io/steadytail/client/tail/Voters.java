@@ -12,6 +12,11 @@ final class Voters {
   /** The one on the coordinator's own loop, or {@link ReplicaChoice#NONE}. */
   final int own;
 
+  /** See {@link Route#proxy}. A node stops and a disk hangs for all these routes at once. */
+  int proxy = ReplicaChoice.NONE;
+
+  int seconder = ReplicaChoice.NONE;
+
   Voters(List<Peer> shards) {
     peers = shards.toArray(new Peer[0]);
     var requestWindows = new Window[peers.length];

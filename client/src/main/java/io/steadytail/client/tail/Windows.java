@@ -9,16 +9,9 @@ public final class Windows {
     long of(Window window, long now);
   }
 
-  /** It is no lambda, since those that capture are slow under the JVM's steady-code flags. */
-  private record Steps(int count) implements Measure {
-    @Override
-    public long of(Window window, long now) {
-      return window.nanosFor(count, now);
-    }
-  }
-
   private final Peer[] voters;
   private final Window[] windows;
+  private int waiting;
 
   Windows(Peer[] voters, Window[] windows) {
     this.voters = voters;
@@ -27,52 +20,78 @@ public final class Windows {
 
   /** Whether there is room, and nobody waits for it. */
   public boolean admitAtOnce(long now) {
-    int lines = 0;
-    for (Window window : windows) {
-      lines += window.hasLine() ? 1 : 0;
-    }
-    return (lines == 0 || lines < windows.length) && !areFull(now);
+    return waiting == 0 && !areFull(now);
   }
 
   public boolean areFull(long now) {
     return ofQuorum((window, at) -> window.isFull(at) ? 1 : 0, now) > 0;
   }
 
-  /** See {@link Window#isLimited}. */
-  public boolean areLimited(long now) {
-    return ofQuorum((window, at) -> window.isLimited(at) ? 1 : 0, now) > 0;
+  /** See {@link Window#hasQueue}. */
+  public boolean haveQueue(long now) {
+    return ofQuorum((window, at) -> window.hasQueue(at) ? 1 : 0, now) > 0;
   }
 
-  /** See {@link Window#isPressed}. */
-  public boolean arePressed(long now) {
-    return ofQuorum((window, at) -> window.isPressed(at) ? 1 : 0, now) > 0;
-  }
-
-  /** See {@link Window#waitNanos}. */
-  public long waitNanos(long now) {
-    return ofQuorum(Window::waitNanos, now);
-  }
-
-  /** See {@link Window#noteOverrun}. */
-  public void noteOverrun(long now) {
-    for (Window window : windows) {
-      window.noteOverrun(now);
+  /** See {@link Peer#notePressed}. */
+  public void notePressed(long now) {
+    for (int index = 0; index < windows.length; index++) {
+      if (windows[index].isWanted(now)) {
+        voters[index].notePressed(now);
+      }
     }
   }
 
-  /** See {@link Window#dueNanos}. */
+  public boolean arePressed(long now) {
+    int pressed = 0;
+    for (Peer voter : voters) {
+      pressed += voter.isPressed(now) ? 1 : 0;
+    }
+    return pressed >= 2;
+  }
+
+  /** How long the operations that wait for room would take to get it, if none is refused. */
+  public long lineNanos(long now) {
+    return ofQuorum(Window::lineNanos, now);
+  }
+
+  /** See {@link ReplyTime#dueNanos}. */
   public long dueNanos(long now) {
-    return ofQuorum(Window::dueNanos, now);
+    return ofQuorum((window, at) -> window.replies.dueNanos(at), now);
   }
 
   /** Whether one voter's last reply showed a queue over twice as long as the others'. */
   public boolean standsOut(int index, long now) {
-    return windows[index].dueNanos(now) > 2 * dueNanos(now);
+    return windows[index].replies.dueNanos(now) > 2 * dueNanos(now);
   }
 
-  /** See {@link Window#nanosFor}. */
-  public long nanosFor(int steps, long now) {
-    return ofQuorum(new Steps(steps), now);
+  /** See {@link ReplyTime#latestNanos}. */
+  public long latestNanos(long now) {
+    return ofQuorum((window, at) -> window.replies.latestNanos(at), now);
+  }
+
+  /** See {@link ReplyTime#lastingNanos}. */
+  public long lastingNanos(long now) {
+    return ofQuorum((window, at) -> window.replies.lastingNanos(at), now);
+  }
+
+  /** See {@link ReplyTime#nextNanos}. */
+  public long nextNanos(long now) {
+    return ofQuorum((window, at) -> window.replies.nextNanos(at), now);
+  }
+
+  /** See {@link Window#noteOverrun}. */
+  public void noteOverrun(long waitedNanos, long now) {
+    for (int index = 0; index < windows.length; index++) {
+      if (windows[index].isWanted(now)) {
+        windows[index].noteOverrun(waitedNanos, now);
+        voters[index].notePressed(now);
+      }
+    }
+  }
+
+  /** See {@link Window#overrunNanos}. */
+  public long overrunNanos(long now) {
+    return ofQuorum(Window::overrunNanos, now);
   }
 
   /**
@@ -89,16 +108,25 @@ public final class Windows {
     }
   }
 
-  public void leave(int weight, long tookNanos) {
+  void add(int chosenVoters, int weight) {
+    for (int index = 0; index < windows.length; index++) {
+      if ((chosenVoters & 1 << index) != 0) {
+        windows[index].enter(weight);
+      }
+    }
+  }
+
+  public void leave(int weight, boolean served, long now) {
     for (Window window : windows) {
-      window.leave(weight, tookNanos);
+      window.leave(weight, served, now);
     }
   }
 
   /** Counts an operation that waits for room, or with a negative weight one that has stopped. */
-  public void queue(int weight, long now) {
+  public void queue(int weight) {
+    waiting += weight;
     for (Window window : windows) {
-      window.queue(weight, now);
+      window.queue(weight);
     }
   }
 

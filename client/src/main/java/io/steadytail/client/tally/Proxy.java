@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Proxy {
   private int voter = ReadTally.NOBODY;
+  private int seconder = ReadTally.NOBODY;
   private @Nullable Held vote;
   private @Nullable Held second;
 
   void add(int from, Held held) {
     if (held.role() == Held.Role.SECONDER) {
+      seconder = from;
       second = held;
     } else {
       voter = from;
@@ -24,6 +26,10 @@ final class Proxy {
 
   int voter() {
     return voter;
+  }
+
+  int seconder() {
+    return seconder;
   }
 
   /** Whether an answer that its voter gave may be returned. */

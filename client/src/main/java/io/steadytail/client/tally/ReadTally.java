@@ -48,7 +48,9 @@ public final class ReadTally {
   public static boolean agree(Held withValue, Held other) {
     return (withValue.valueBytes() < 0 || withValue.value() != null)
         && withValue.stamp().combinesWith(other.stamp())
-        && withValue.version().equals(other.version());
+        && (other.role() == Held.Role.SECONDER
+            ? withValue.role() == Held.Role.PROXY
+            : withValue.version().equals(other.version()));
   }
 
   public void add(int voter, Held held) {
@@ -76,6 +78,11 @@ public final class ReadTally {
   /** The voter that has voted for its stopped partner too, or {@link #NOBODY}. */
   public int proxyVoter() {
     return proxy == null ? NOBODY : proxy.voter();
+  }
+
+  /** The voter that has seconded a proxy, or {@link #NOBODY}. */
+  public int seconder() {
+    return proxy == null ? NOBODY : proxy.seconder();
   }
 
   /** Keeps a voter's vote, and lets go of its value. */
@@ -107,6 +114,26 @@ public final class ReadTally {
   /** Whether a value's time may have come, although no replica could yet expire it (R7). */
   public static boolean mayHaveExpired(Held answer, Time time) {
     return answer.expires() && answer.expiresAtMillis() <= time.millis();
+  }
+
+  /**
+   * Whether the answer is a chain's result that one voter holds, and another has only passed by a
+   * plain write. The rest of its transaction may then be on one disk (S13).
+   */
+  public boolean isALoneResult() {
+    Version result = answer().version();
+    if (votes.quorum() == 0 || result.step() < Version.STEPS_PER_RANGE) {
+      return false;
+    }
+    for (int voter = 0; voter < 3; voter++) {
+      if (voter != holder && inQuorum(voter)) {
+        Version highest = shown(voter).highest();
+        if (highest.equals(result) || highest.follows(result)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Whether the quorum is two voters that first showed different versions. */

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
 
+import io.steadytail.cluster.lease.Bar;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.cluster.wire.Control.Report;
 import io.steadytail.cluster.wire.ControlCodec;
@@ -133,12 +135,19 @@ public final class AdminClient {
    * completes once the map says so, which is before the data has moved.
    */
   public CompletableFuture<ClusterMap> remove(List<String> names) {
+    return remove(names, false);
+  }
+
+  /**
+   * @param force the operator's word that the silent ones are off for good
+   */
+  public CompletableFuture<ClusterMap> remove(List<String> names, boolean force) {
     return afterCensus(
         false,
         now -> {
           NavigableSet<Integer> live = ids(now, names, now::handsOver);
           NavigableSet<Integer> dead = ids(now, names, node -> !live.contains(node));
-          return remove(now, live, dead, deadlineNanos());
+          return remove(now, live, dead, force, deadlineNanos());
         });
   }
 
@@ -222,7 +231,7 @@ public final class AdminClient {
   }
 
   private CompletableFuture<ClusterMap> remove(
-      Census now, Set<Integer> wereLive, Set<Integer> wereDead, long deadlineNanos) {
+      Census now, Set<Integer> wereLive, Set<Integer> wereDead, boolean force, long deadlineNanos) {
     // One that is back hands over. A moment's silence doesn't give up one that was to hand over.
     List<Integer> back = wereDead.stream().filter(now::handsOver).toList();
     NavigableSet<Integer> live = new TreeSet<>(wereLive);
@@ -248,14 +257,27 @@ public final class AdminClient {
     if (inquiry.loop().nowNanos() - deadlineNanos > 0) {
       throw new IllegalStateException("the leader has not removed it; see 'steadytail status'");
     }
+    Bar bar = new Bar(now.map, dead.stream().filter(n -> !now.map.isRemoved(n)).collect(toSet()));
+    boolean needsBar = !givenUp && !force && bar.isOfUse();
+    boolean mayBeLed =
+        !isLeaderless(now)
+            || 2 * now.reports.size() > now.map.present().size() - bar.nodes().size();
+    if (needsBar && mayBeLed && !bar.holdsWith(now.reports::containsKey)) {
+      throw tooFewForABar(now, dead);
+    }
     CompletableFuture<?> asked = completedFuture(true);
     if (isLeaderless(now)) {
       if (!back.isEmpty()) {
         throw new IllegalStateException(
             "a node that was silent answers again: nothing was removed");
       }
+      // Only a leader can bar them. But beside new disks there is none until they are gone.
+      boolean awaitsLeader =
+          needsBar
+              && now.reports.values().stream().allMatch(said -> said.unnumberedMillis() == null);
+      Set<Integer> gone = awaitsLeader ? Set.of() : dead;
       asked =
-          MapRebuild.run(inquiry.loop(), inquiry.network(), now.map, List.of(), dead)
+          MapRebuild.run(inquiry.loop(), inquiry.network(), now.map, List.of(), gone)
               .thenCompose(_ -> awaitElection(LEADERLESS_MILLIS))
               .exceptionallyCompose(
                   failure ->
@@ -263,13 +285,23 @@ public final class AdminClient {
                           ? completedFuture(now.map)
                           : failedFuture(failure));
     } else if (now.bestLed().isPresent()) {
-      Control.Remove request = new Control.Remove(givenUp ? live : dead, !givenUp, false);
+      Control.Remove request = new Control.Remove(givenUp ? live : dead, !givenUp, false, force);
       asked = inquiry.ask(List.of(now.member(now.bestLed().get().node())), request, Report.class);
     }
     return asked
         .thenCompose(_ -> inquiry.after(POLL))
         .thenCompose(_ -> inquiry.census(false))
-        .thenCompose(later -> remove(later, live, dead, deadlineNanos));
+        .thenCompose(later -> remove(later, live, dead, force, deadlineNanos));
+  }
+
+  private static IllegalStateException tooFewForABar(Census now, Set<Integer> dead) {
+    List<Integer> others =
+        now.silent().stream().map(Member::id).filter(node -> !dead.contains(node)).toList();
+    return new IllegalStateException(
+        ("nothing was removed: no answer from %s either, so the silent nodes may be running out of"
+                + " sight. Start those, or make sure that the nodes to remove are off for good and"
+                + " repeat the command with --force")
+            .formatted(now.names(others, ", ")));
   }
 
   /** The nodes count their time without a leader from before the rebuild. */

@@ -73,8 +73,7 @@ final class Advice {
     } else if (looksEmpty && census.holdsMoreThanMapped()) {
       return ClusterStatus.Problem.BY_ITSELF;
     }
-    String acceptLoss = "steadytail accept-loss " + census.names(lost, " ");
-    String giveUp = "go on without the writes that only they held: " + acceptLoss;
+    String goOn = onGoingOn(waiting, lost);
     List<Integer> copies =
         waiting.stream()
             .filter(this::wouldEndByVouching)
@@ -83,33 +82,49 @@ final class Advice {
             .sorted()
             .toList();
     if (copies.isEmpty()) {
-      List<Integer> restarted = restarted(waiting);
-      return restarted.isEmpty()
-          ? giveUp
-          : ("%s restarted, and the only disk that could confirm the last writes there is lost."
-                  + " Unless a node was put back to a snapshot, this loses nothing: %s")
-              .formatted(census.names(restarted, ", "), acceptLoss);
+      return goOn;
     }
     return ("the folders of %s are copies, which may be old. If each was copied after its node had stopped,"
             + " and the original has not run since, stop those nodes, run `steadytail node adopt --force` on their"
-            + " folders, and start them again, which loses nothing. Otherwise %s")
-        .formatted(census.names(copies, ", "), giveUp);
+            + " folders, and start them again, which loses nothing. Otherwise: %s")
+        .formatted(census.names(copies, ", "), goOn);
+  }
+
+  /** The {@code accept-loss} to run, and what it costs. */
+  private String onGoingOn(List<Behind> waiting, List<Integer> lost) {
+    List<Integer> restarted = restarted(waiting);
+    if (restarted.isEmpty()) {
+      return "go on without the writes that only they held: steadytail accept-loss "
+          + census.names(lost, " ");
+    }
+    List<Integer> gone = lost.stream().filter(node -> !restarted.contains(node)).toList();
+    boolean areEnough = waiting.stream().allMatch(wait -> isCoveredBy(gone, wait));
+    return ("%s restarted, and the only disk that could confirm the last writes there is lost."
+            + " (With `snapshots = never`, this would not be asked.)"
+            + " Unless %s was put back to a snapshot, this loses nothing: steadytail accept-loss %s")
+        .formatted(
+            census.names(restarted, ", "),
+            census.names(restarted, " or "),
+            census.names(areEnough ? gone : lost, " "));
   }
 
   /** The nodes that are doubted only as possible snapshots, if every wait is for such a one. */
-  private List<Integer> restarted(List<Behind> waiting) {
+  List<Integer> restarted(List<Behind> waiting) {
     List<List<Integer>> doubted = waiting.stream().map(this::soundDisksIn).toList();
     return doubted.stream().anyMatch(List::isEmpty)
         ? List.of()
         : doubted.stream().flatMap(List::stream).distinct().sorted().toList();
   }
 
+  /** The command finds the restarts beside a lost disk by itself. */
+  private boolean isCoveredBy(List<Integer> named, Behind wait) {
+    List<Integer> lost =
+        wait.nodes().stream().filter(node -> !soundDisksIn(wait).contains(node)).toList();
+    return !lost.isEmpty() && named.containsAll(lost);
+  }
+
   private List<Integer> soundDisksIn(Behind wait) {
-    List<Integer> sound =
-        wait.nodes().stream()
-            .filter(node -> census.isSoundButWaits(node, wait.partition()))
-            .toList();
-    return wait.nodes().size() - sound.size() <= 1 ? sound : List.of();
+    return census.onlyDoubted(wait.partition(), wait.nodes());
   }
 
   private boolean wouldEndByVouching(Behind wait) {

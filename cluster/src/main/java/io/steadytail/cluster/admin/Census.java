@@ -235,8 +235,17 @@ final class Census {
     return nodes.stream().map(this::name).collect(Collectors.joining(separator));
   }
 
-  boolean isSoundButWaits(int node, int partition) {
+  private boolean isSoundButWaits(int node, int partition) {
     Behind copy = behind(node, partition);
     return copy != null && !copy.knownBad() && !copy.voting() && copy.missingKeys() == 0;
+  }
+
+  /**
+   * Of the disks that a partition counts as lost, those that only may be snapshots. Empty if two
+   * are really lost. Otherwise going on loses nothing, unless one is a snapshot.
+   */
+  List<Integer> onlyDoubted(int partition, Collection<Integer> lost) {
+    List<Integer> sound = lost.stream().filter(node -> isSoundButWaits(node, partition)).toList();
+    return lost.size() - sound.size() <= 1 ? sound : List.of();
   }
 }

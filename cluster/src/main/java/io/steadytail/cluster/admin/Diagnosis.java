@@ -165,9 +165,13 @@ final class Diagnosis {
     if (!waiting.isEmpty()) {
       List<Integer> lost =
           waiting.stream().flatMap(behind -> behind.nodes().stream()).distinct().sorted().toList();
+      List<Integer> restarted = advice.restarted(waiting);
+      List<Integer> gone = lost.stream().filter(node -> !restarted.contains(node)).toList();
       problems.add(
           new Problem(
-              "two copies are bad or gone, on " + census.names(lost, ", "),
+              (restarted.isEmpty() ? "two copies are" : "a copy is")
+                  + " bad or gone, on "
+                  + census.names(gone.isEmpty() ? lost : gone, ", "),
               (int) waiting.stream().mapToInt(Behind::partition).distinct().count(),
               longest(waiting),
               advice.onLoss(waiting, lost)));

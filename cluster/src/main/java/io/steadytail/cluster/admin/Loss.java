@@ -4,6 +4,7 @@ import static java.util.Collections.disjoint;
 import static java.util.Comparator.comparingLong;
 
 import io.steadytail.cluster.wire.Control;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.ShardStatus.Behind;
 import io.steadytail.replica.ShardStatus.Stage;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -49,6 +51,26 @@ public final class Loss {
         .forEach(copy -> lostOf(copy.partition()).addAll(copy.nodes()));
     lostDisks.values().removeIf(lost -> lost.size() < 2);
     copies.values().forEach(this::countGivenUpAsLost);
+    lostDisks.forEach((partition, lost) -> includeRestarts(partition, lost, named));
+  }
+
+  /** Naming a lost disk covers the restarts beside it, unless those have more to give up. */
+  private void includeRestarts(int partition, Set<Integer> lost, Set<Integer> named) {
+    List<Integer> doubted = census.onlyDoubted(partition, lost);
+    if (lost.stream().anyMatch(node -> !doubted.contains(node) && named.contains(node))) {
+      doubted.stream()
+          .filter(node -> !accepted.contains(node) && isNeverMoreThanDoubted(node))
+          .forEach(accepted::add);
+    }
+  }
+
+  private boolean isNeverMoreThanDoubted(int node) {
+    return lostDisks.entrySet().stream()
+        .filter(lost -> lost.getValue().contains(node))
+        .allMatch(
+            lost ->
+                isOnlyInDoubt(lost.getKey(), lost.getValue())
+                    && census.onlyDoubted(lost.getKey(), lost.getValue()).contains(node));
   }
 
   /**
@@ -75,7 +97,36 @@ public final class Loss {
     lostDisks.keySet().stream()
         .filter(agreed::goesOn)
         .forEach(partition -> keepers.put(partition, keepers(partition)));
-    return new Control.AcceptLoss(census.map.header().losses(), accepted, keepers, earlier());
+    return new Control.AcceptLoss(
+        census.map.header().losses(), accepted, keepers, earlier(), gate());
+  }
+
+  /** The cluster's gate, for the partitions that go on. If none is served, it may be lost (R16). */
+  private WriteGate gate() {
+    WriteGate highest =
+        copies.values().stream()
+            .flatMap(answer -> Stream.ofNullable(answer.gate()))
+            .reduce(WriteGate.FIRST, WriteGate::orLater);
+    boolean isKnown =
+        IntStream.range(0, census.map.placements().size()).anyMatch(this::showsItsGate);
+    return isKnown ? highest : highest.afterLoss();
+  }
+
+  /** Two replicas had saved the last change of role, so one of any two whole ones has it. */
+  private boolean showsItsGate(int partition) {
+    return !lostDisks.containsKey(partition)
+        && members(partition).stream()
+                .filter(node -> census.isServing(node) && census.behind(node, partition) == null)
+                .filter(node -> !census.map.isRemoved(node))
+                .map(node -> copies.get(node))
+                .filter(answer -> answer != null && answer.gate() != null)
+                .count()
+            >= 2;
+  }
+
+  /** Whether the partitions that go on will wait for {@code standby open}. */
+  public boolean leavesClosed() {
+    return gate().role() == WriteGate.Role.CLOSED;
   }
 
   List<String> names() {
@@ -150,6 +201,7 @@ public final class Loss {
   }
 
   public LossCost cost() {
+    int withTwoCopies = 0;
     int withGoodCopy = 0;
     int withBadCopies = 0;
     long keysInBadCopies = 0;
@@ -162,7 +214,9 @@ public final class Loss {
       if (!needed.isEmpty()) {
         stillWaiting++;
         waitingFor.addAll(needed);
-      } else if (lost.getValue().size() == 2 || isOnlyInDoubt(lost.getKey())) {
+      } else if (isOnlyInDoubt(lost.getKey(), lost.getValue())) {
+        withTwoCopies++;
+      } else if (lost.getValue().size() == 2) {
         withGoodCopy++;
       } else if (mostKeys > 0) {
         withBadCopies++;
@@ -172,6 +226,7 @@ public final class Loss {
       }
     }
     return new LossCost(
+        withTwoCopies,
         withGoodCopy,
         withBadCopies,
         keysInBadCopies,
@@ -182,14 +237,12 @@ public final class Loss {
         givenUp());
   }
 
-  /** Two sound disks count as lost only because either may be a snapshot. */
-  private boolean isOnlyInDoubt(int partition) {
-    return members(partition).stream()
-            .filter(node -> census.isSoundButWaits(node, partition))
+  private boolean isOnlyInDoubt(int partition, Set<Integer> lost) {
+    List<Integer> doubted = census.onlyDoubted(partition, lost);
+    return !doubted.isEmpty()
+        && doubted.stream()
             .map(node -> copies.get(node))
-            .filter(answer -> answer != null && !givenUpBy(answer).contains(partition))
-            .count()
-        == 2;
+            .allMatch(answer -> answer != null && !givenUpBy(answer).contains(partition));
   }
 
   private boolean goesOn(int partition) {

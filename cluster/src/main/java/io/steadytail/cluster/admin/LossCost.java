@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * What accepting the loss of some nodes' disks would cost, in partitions.
  *
+ * @param withTwoCopies those that have lost one disk, and wait because another may be a snapshot
  * @param withGoodCopy those that go on from one good copy, and what the others still hold
  * @param withBadCopies those that have only damaged or old copies left
  * @param keysInBadCopies how many keys the fullest copy of each of those holds, summed
@@ -15,6 +16,7 @@ import java.util.List;
  * @param givenUp the nodes with copies that an earlier loss went on without, which are not used
  */
 public record LossCost(
+    int withTwoCopies,
     int withGoodCopy,
     int withBadCopies,
     long keysInBadCopies,
@@ -26,7 +28,7 @@ public record LossCost(
 
   /** Whether any partition would go on. */
   public boolean endsAWait() {
-    return withGoodCopy + withBadCopies + withNothing > 0;
+    return withTwoCopies + withGoodCopy + withBadCopies + withNothing > 0;
   }
 
   /** For an operator to read, worst first. */
@@ -46,6 +48,12 @@ public record LossCost(
           withGoodCopy
               + " partitions keep a good copy. Writes and deletes that it had not yet got are"
               + " lost, except those that the other disks can still give.");
+    }
+    if (withTwoCopies > 0) {
+      lines.add(
+          withTwoCopies
+              + " partitions keep two copies. They lose nothing, unless a node was put back to a"
+              + " snapshot.");
     }
     if (stillWaiting > 0) {
       lines.add(

@@ -145,7 +145,7 @@ public final class MapRebuild {
     return listed != null && listed.isPlacedLike(answer.self());
   }
 
-  /** A member's status and disk only advance. */
+  /** A member's status and disk only advance, and only a leader lifts its bar. */
   private void learn(Member other) {
     Member known = members.get(other.id());
     if (known == null || known.isStandIn()) {
@@ -155,13 +155,18 @@ public final class MapRebuild {
       members.put(other.id(), nameIsFree ? other : Member.standIn(other.id()));
     } else if (known.name().equals(other.name())) {
       Member.Status status = Collections.max(List.of(known.status(), other.status()));
+      boolean isBarred = status != Member.Status.REMOVED && (known.isBarred() || other.isBarred());
       members.put(
-          known.id(), known.withStatus(status).withDisk(Math.max(known.disk(), other.disk())));
+          known.id(),
+          known
+              .withStatus(status)
+              .withDisk(Math.max(known.disk(), other.disk()))
+              .withBar(isBarred));
     }
   }
 
   private CompletableFuture<ClusterMap> install() {
-    if (!inquiry.network().versions().includes(clusterVersion)) {
+    if (!inquiry.network().versions().canRun(clusterVersion)) {
       throw new IllegalStateException(
           "this release can't rebuild a map of cluster version %d: use the nodes' release"
               .formatted(clusterVersion));

@@ -64,9 +64,9 @@ public final class Upgrade {
             : !silent.isEmpty()
                 ? "start %s on the new release, and then run: %s".formatted(names(silent), FINISH)
                 : "to turn on version %d, run: %s".formatted(target, FINISH);
-    // Only a cluster that was founded before 0.4.0 is at the first version.
+    // A cluster below that version may have come here straight from any earlier release.
     String wayBack =
-        version == ClusterVersion.FIRST ? "0.4.0, but to no earlier release" : "the older release";
+        version < ClusterVersion.OLDEST ? "0.5.0, but to no earlier release" : "the older release";
     boolean pledged =
         census.reports.values().stream().anyMatch(node -> node.versions().pledged() > version);
     return notice(
@@ -126,7 +126,7 @@ public final class Upgrade {
     return node.versions().range().newest();
   }
 
-  /** As in "n1, n2 on 0.4.0; n3 on 0.5.0". */
+  /** As in "n1, n2 on 0.5.0; n3 on 0.6.0". */
   private String releases() {
     return census.reports.values().stream()
         .collect(groupingBy(Report::version, TreeMap::new, toList()))

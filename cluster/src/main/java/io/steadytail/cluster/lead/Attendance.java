@@ -179,6 +179,24 @@ final class Attendance {
     return note != null && note.behind().contains(partition);
   }
 
+  /** Whether it says that it would vote again, at no loss, if the silent node were removed. */
+  boolean isHeldUp(int node, int partition, int silent) {
+    return Objects.equals(heldUpBy(note(node)).get(partition), silent);
+  }
+
+  /** The nodes that some replica says so of. */
+  Set<Integer> holdingOthersUp() {
+    return standings.entrySet().stream()
+        .filter(each -> isUp(each.getKey()))
+        .flatMap(each -> heldUpBy(each.getValue().note).values().stream())
+        .collect(toSet());
+  }
+
+  private static Map<Integer, Integer> heldUpBy(@Nullable Note note) {
+    Map<Integer, Integer> said = note == null ? null : note.heldUpBy();
+    return said == null ? Map.of() : said;
+  }
+
   boolean isStarved(int node, int partition) {
     Note note = note(node);
     return note != null && note.starved().contains(partition);

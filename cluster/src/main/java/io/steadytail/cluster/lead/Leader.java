@@ -131,7 +131,7 @@ public final class Leader {
       return;
     }
     boolean changed = map.version() != rolledVersion;
-    boolean busy = changed || movesLeft != 0 || disks.needsRoll();
+    boolean busy = changed || movesLeft != 0 || disks.needsRoll() || settlement.isBarring(map);
     if (busy || ticks % TICKS_PER_IDLE_ROLL == 0) {
       review(map);
       callRoll(map);
@@ -229,9 +229,11 @@ public final class Leader {
       members = roster.decide(map, log.seats());
     }
     Member silent = verdict.node();
-    if (members.isEmpty() && silent != null) {
-      LOG.warn("Replacing {}, silent for {}", silent.name(), attendance.silence(silent.id()));
-      members = List.of(silent.withStatus(Member.Status.REMOVED));
+    if (members.isEmpty() && silent != null && map.present().contains(silent)) {
+      members = roster.giveUp(map, List.of(silent));
+      if (members.stream().anyMatch(member -> member.status() == Member.Status.REMOVED)) {
+        LOG.warn("Replacing {}, silent for {}", silent.name(), attendance.silence(silent.id()));
+      }
       verdict = Verdict.NONE;
     }
     SortedMap<Integer, Placement> placements =
@@ -248,7 +250,11 @@ public final class Leader {
       members.forEach(
           m ->
               LOG.info(
-                  "{} at {} becomes {}, on disk {}", m.name(), m.address(), m.status(), m.disk()));
+                  "{} at {} becomes {}, on disk {}",
+                  m.name(),
+                  m.address(),
+                  m.isBarred() ? "barred" : m.status(),
+                  m.disk()));
       MapDelta delta = MapDelta.next(map, members, placements);
       if (!members.isEmpty()) {
         margin = Electorate.marginAfter(margin, map, delta.applyTo(map));

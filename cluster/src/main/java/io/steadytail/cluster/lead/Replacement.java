@@ -3,16 +3,22 @@ package io.steadytail.cluster.lead;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.steadytail.cluster.lease.Bar;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whether to give up on a silent node without being asked. That can't be undone, so it is done only
- * when it looks like one node's failure and costs no partition its second copy.
+ * when it looks like one node's failure and costs no partition its second copy. A node that keys
+ * are waiting for gets less time.
  */
 final class Replacement {
   /**
@@ -25,9 +31,15 @@ final class Replacement {
     static final Verdict NONE = new Verdict(null, "");
   }
 
+  /** Longer than most machines take to reboot. */
+  private static final Duration KEYS_WAIT_AT_MOST = Duration.ofMinutes(2);
+
   private final Loop loop;
   private final Attendance attendance;
   private final Duration after;
+
+  /** By silent node, since when replicas have said without a break that they wait for it. */
+  private final Map<Integer, Long> awaitedSinceNanos = new HashMap<>();
 
   /** Nodes that left together return one by one, so the last get their whole time from then on. */
   private long graceEndsNanos;
@@ -58,7 +70,11 @@ final class Replacement {
     if (silentFor(present, after.dividedBy(2)).size() > mostDown) {
       graceEndsNanos = loop.nowNanos() + after.toNanos();
     }
-    List<Member> due = silentFor(present, after);
+    noteAwaited(map);
+    List<Member> due =
+        present.stream()
+            .filter(node -> attendance.isSilentFor(node.id(), after) || isLongAwaited(node.id()))
+            .toList();
     if (due.isEmpty()) {
       return Verdict.NONE;
     }
@@ -83,7 +99,7 @@ final class Replacement {
       return braked("it may be about to return from a wider outage");
     }
     return due.stream()
-        .filter(member -> othersAreWhole(map, member.id()))
+        .filter(member -> othersCanDoWithout(map, member.id()))
         .findFirst()
         .map(member -> new Verdict(member, ""))
         .orElse(braked("some of its partitions lack another copy too"));
@@ -93,22 +109,43 @@ final class Replacement {
     return nodes.stream().filter(node -> attendance.isSilentFor(node.id(), duration)).toList();
   }
 
-  private boolean othersAreWhole(ClusterMap map, int node) {
-    for (int partition = 0; partition < map.placements().size(); partition++) {
-      List<Integer> members = map.placements().get(partition).members();
-      if (members.contains(node)) {
-        List<Integer> others = members.stream().filter(other -> other != node).toList();
-        if (attendance.isAnyBehind(others, partition)) {
-          return false;
-        }
-        for (int other : others) {
-          if (!attendance.isFit(other) || attendance.isStarved(other, partition)) {
-            return false;
-          }
-        }
-      }
+  /**
+   * Such a node may be cut off and hold a seal, so it is removed only where a bar makes that safe.
+   */
+  private void noteAwaited(ClusterMap map) {
+    List<Integer> awaited =
+        attendance.holdingOthersUp().stream()
+            .filter(node -> attendance.isSilentFor(node, Attendance.DOWN_AFTER))
+            .filter(node -> new Bar(map, Set.of(node)).isOfUse())
+            .toList();
+    awaitedSinceNanos.keySet().retainAll(awaited);
+    awaited.forEach(node -> awaitedSinceNanos.putIfAbsent(node, loop.nowNanos()));
+  }
+
+  private boolean isLongAwaited(int node) {
+    Long since = awaitedSinceNanos.get(node);
+    return since != null
+        && loop.nowNanos() - since >= Math.min(after.toNanos(), KEYS_WAIT_AT_MOST.toNanos());
+  }
+
+  private boolean othersCanDoWithout(ClusterMap map, int node) {
+    return IntStream.range(0, map.placements().size())
+        .allMatch(
+            partition -> canDoWithout(map.placements().get(partition).members(), partition, node));
+  }
+
+  private boolean canDoWithout(List<Integer> members, int partition, int node) {
+    if (!members.contains(node)) {
+      return true;
     }
-    return true;
+    List<Integer> others = members.stream().filter(other -> other != node).toList();
+    List<Integer> mustBeWhole =
+        others.stream()
+            .filter(other -> !isLongAwaited(node) || !attendance.isHeldUp(other, partition, node))
+            .toList();
+    return !attendance.isAnyBehind(mustBeWhole, partition)
+        && others.stream()
+            .allMatch(other -> attendance.isFit(other) && !attendance.isStarved(other, partition));
   }
 
   private static Verdict braked(String why) {

@@ -1,8 +1,11 @@
 package io.steadytail.cluster.lead;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.steadytail.cluster.join.Doorman;
+import io.steadytail.cluster.lease.Bar;
 import io.steadytail.cluster.lease.Electorate;
 import io.steadytail.cluster.wire.Control.Remove;
 import io.steadytail.cluster.wire.Seat;
@@ -37,7 +40,7 @@ final class Roster {
   private final Attendance attendance;
   private final Settlement settlement;
   private final SortedMap<String, Member> arriving = new TreeMap<>();
-  private final SortedMap<Integer, Boolean> leaving = new TreeMap<>();
+  private final SortedMap<Integer, Remove> leaving = new TreeMap<>();
 
   Roster(Attendance attendance, Settlement settlement) {
     this.settlement = settlement;
@@ -52,7 +55,7 @@ final class Roster {
 
   void onRemove(Remove request) {
     if (leaving.size() < MAX_WAITING) {
-      request.nodes().forEach(node -> leaving.put(node, request.giveUp()));
+      request.nodes().forEach(node -> leaving.put(node, request));
     }
   }
 
@@ -65,14 +68,24 @@ final class Roster {
     long active = map.present().stream().filter(m -> m.status() == Status.ACTIVE).count();
     // Were many to go at once, the map could not show that they had stopped granting leases.
     int mayLeave = settlement.isUnderWay(map) ? 0 : Math.max(1, map.present().size() / 4);
+    List<Member> givenUp =
+        map.present().stream()
+            .filter(member -> leaving.containsKey(member.id()) && !attendance.isUp(member.id()))
+            .filter(member -> changes.stream().noneMatch(changed -> changed.id() == member.id()))
+            .filter(member -> requireNonNull(leaving.get(member.id())).giveUp())
+            .toList();
+    boolean areOff = givenUp.stream().allMatch(m -> requireNonNull(leaving.get(m.id())).areOff());
+    changes.addAll(areOff ? removed(givenUp) : giveUp(map, givenUp));
     for (Member member : map.present()) {
-      if (changes.stream().anyMatch(changed -> changed.id() == member.id())) {
+      if (givenUp.contains(member)
+          || changes.stream().anyMatch(changed -> changed.id() == member.id())) {
         continue;
       }
-      Boolean giveUp = leaving.get(member.id());
-      if (Boolean.TRUE.equals(giveUp) && !attendance.isUp(member.id())) {
-        changes.add(member.withStatus(Status.REMOVED));
-      } else if (giveUp != null && member.status() == Status.ACTIVE && active > 3) {
+      if (member.isBarred() && mayLiftBar(map, member.id())) {
+        changes.add(member.withBar(false));
+      } else if (leaving.containsKey(member.id())
+          && member.status() == Status.ACTIVE
+          && active > 3) {
         active--;
         changes.add(member.withStatus(Status.LEAVING));
       } else if (member.status() == Status.LEAVING
@@ -89,6 +102,33 @@ final class Roster {
       rezoned.forEach(member -> changes.add(member.withNewZone(false)));
     }
     return changes;
+  }
+
+  /** The next step in removing these silent nodes, if one may be taken now. */
+  List<Member> giveUp(ClusterMap map, List<Member> silent) {
+    Bar bar = new Bar(map, silent.stream().map(Member::id).collect(toSet()));
+    // A stand-in has no entry of its own to bar.
+    List<Member> unbarred =
+        silent.stream().filter(member -> !member.isBarred() && !member.isStandIn()).toList();
+    return !bar.isOfUse() || (unbarred.isEmpty() && settlement.hasSpread(bar))
+        ? removed(silent)
+        : unbarred.stream().map(member -> member.withBar(true)).toList();
+  }
+
+  /**
+   * This map may be a fork that missed the removal. Whoever went on without the node shares a
+   * partition with it, and would show a newer map in its answer.
+   */
+  private boolean mayLiftBar(ClusterMap map, int node) {
+    return attendance.isUp(node)
+        && map.placements().stream()
+            .filter(placement -> placement.holders().contains(node))
+            .flatMap(placement -> placement.holders().stream())
+            .allMatch(holder -> map.isRemoved(holder) || attendance.answers(holder));
+  }
+
+  private static List<Member> removed(List<Member> nodes) {
+    return nodes.stream().map(node -> node.withBar(false).withStatus(Status.REMOVED)).toList();
   }
 
   /** Members for the holders that the map has forgotten, until those nodes say who they are. */

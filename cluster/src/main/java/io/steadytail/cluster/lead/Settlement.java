@@ -1,10 +1,12 @@
 package io.steadytail.cluster.lead;
 
+import io.steadytail.cluster.lease.Bar;
 import io.steadytail.cluster.lease.Electorate;
 import io.steadytail.cluster.wire.Control.Present;
 import io.steadytail.cluster.wire.Note;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapHeader;
+import io.steadytail.protocol.map.Member;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +20,10 @@ final class Settlement {
   private static final int ROUNDS_OF_PATIENCE = 8;
 
   private final Set<Integer> saved = new HashSet<>();
+
+  /** These too, and those that lack only room for the spare copy. */
+  private final Set<Integer> told = new HashSet<>();
+
   private ClusterMap called;
   private long firstRound = Long.MAX_VALUE;
   private long lastRound;
@@ -29,6 +35,7 @@ final class Settlement {
   void onRoll(ClusterMap map, long round) {
     if (!map.members().equals(called.members()) || firstRound == Long.MAX_VALUE) {
       saved.clear();
+      told.clear();
       firstRound = round;
     }
     called = map;
@@ -40,14 +47,27 @@ final class Settlement {
       List<Integer> lagging =
           present.notes().stream().filter(Note::lacksMap).map(Note::node).toList();
       present.nodes().stream().filter(node -> !lagging.contains(node)).forEach(saved::add);
+      told.addAll(saved);
+      present.notes().stream().filter(Note::failsToSave).map(Note::node).forEach(told::add);
     }
   }
 
   /** Whether the map is not settled, but may soon be. */
   boolean isUnderWay(ClusterMap map) {
-    return map.header().margin() >= 0
-        && marginOf(map) != MapHeader.SETTLED
-        && (!map.members().equals(called.members()) || lastRound - firstRound < ROUNDS_OF_PATIENCE);
+    return map.header().margin() >= 0 && marginOf(map) != MapHeader.SETTLED && isNews(map);
+  }
+
+  /** Whether a node is barred, and more nodes may be about to say that they know. */
+  boolean isBarring(ClusterMap map) {
+    return isNews(map) && map.present().stream().anyMatch(Member::isBarred);
+  }
+
+  boolean hasSpread(Bar bar) {
+    return bar.map().members().equals(called.members()) && bar.holdsWith(told::contains);
+  }
+
+  private boolean isNews(ClusterMap map) {
+    return !map.members().equals(called.members()) || lastRound - firstRound < ROUNDS_OF_PATIENCE;
   }
 
   boolean isSavedByMost(ClusterMap map) {

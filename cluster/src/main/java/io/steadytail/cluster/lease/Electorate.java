@@ -130,12 +130,12 @@ public final class Electorate {
   /**
    * A newcomer does once it has a number, which it gets only after a majority has saved its name.
    */
-  private static boolean votes(Member node) {
+  static boolean votes(Member node) {
     return node.disk() != DiskNumber.AWAITED;
   }
 
   /** The most nodes that are never a majority. The heaviest reach one by weight first. */
-  private int largestMinority() {
+  int largestMinority() {
     int[] sorted = Arrays.stream(weights).sorted().toArray();
     long weight = 0;
     for (int count = 0; count < sorted.length; count++) {

@@ -29,6 +29,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: what a node is told is counted from before it asked, so no delay lengthens a lease.
  *
+ * <p>A disk may be a snapshot, whose map has forgotten a removal. So the replicas are also told
+ * once a lease was granted wholly after this process began. No grant passes to a node with an older
+ * map.
+ *
  * <p>Nodes that were given up by force may be a majority of the map that they remember. So after a
  * start or a pause, a lease comes into force only once the cluster has had time to call, unless a
  * node whose own is in force has answered, or every node has.
@@ -59,6 +63,7 @@ public final class LeaseKeeper {
   private final Partners partners;
   private final Clearance clearance;
   private final Pauses pauses;
+  private final long startBootNanos;
 
   /** By call, the moment before it was made. */
   private final SequencedMap<Long, Lease> calls = new LinkedHashMap<>();
@@ -73,6 +78,7 @@ public final class LeaseKeeper {
   private Lease lease = Lease.NONE;
   private boolean inForce;
   private boolean founding;
+  private boolean mapIsConfirmed;
 
   /** For how long it has had a lease that is not in force. A pause adds nothing to it. */
   private long ticksWaited;
@@ -87,6 +93,7 @@ public final class LeaseKeeper {
     this.self = self;
     this.host = host;
     this.map = map;
+    startBootNanos = loop.bootNanos();
     electorate = new Electorate(map);
     partners = new Partners(loop.random());
     pauses = new Pauses(loop, terms.timeForCalls().toNanos());
@@ -100,6 +107,7 @@ public final class LeaseKeeper {
    */
   public void start(boolean founder) {
     founding = founder;
+    mapIsConfirmed = founder;
     onElectorate();
     partners.all().forEach(node -> host.send(node, host.position()));
     tick();
@@ -175,13 +183,15 @@ public final class LeaseKeeper {
       ticksWaited++;
       enforceIfDue(false);
     } else if (inForce) {
-      host.onLease(lease);
+      tellHost();
     }
     boolean turn = ++ticks % TICKS_PER_CALM_CALL == 0;
     if (!inForce || 3 * lease.millisLeft(loop) < 2 * terms.length().toMillis()) {
       if (ticks % 2 == 0) {
         partners.replaceOldest();
       }
+      call(partners.all());
+    } else if (!mapIsConfirmed) {
       call(partners.all());
     } else if (turn) {
       call(partners.next());
@@ -205,6 +215,9 @@ public final class LeaseKeeper {
     extendTo(shared);
     grant();
     enforceIfDue(theirs.inForce() && shared.millisLeft(loop) > 0);
+    if (inForce && !mapIsConfirmed && isGrantedSinceStart()) {
+      tellHost();
+    }
   }
 
   private void countTally() {
@@ -242,8 +255,17 @@ public final class LeaseKeeper {
       inForce = true;
       founding = false;
       LOG.info("This node has a lease, and may vote");
-      host.onLease(lease);
+      tellHost();
     }
+  }
+
+  private void tellHost() {
+    mapIsConfirmed = mapIsConfirmed || isGrantedSinceStart();
+    host.onLease(mapIsConfirmed ? lease.withMapConfirmed() : lease);
+  }
+
+  private boolean isGrantedSinceStart() {
+    return terms.isGrantedWithin(lease.millisLeft(loop), loop.bootNanos() - startBootNanos);
   }
 
   private void readClocks() {

@@ -21,6 +21,15 @@ public record LeaseTerms(Duration length, Duration tick, Duration timeForCalls) 
 
   /** After this a lease has ended, though its holder's clocks run up to a tenth slower. */
   Duration longestLife() {
-    return length.plus(length.dividedBy(8));
+    return withSlack(length);
+  }
+
+  /** Whether all grants of a lease with this much left were given within the last nanoseconds. */
+  boolean isGrantedWithin(long millisLeft, long nanos) {
+    return millisLeft > 0 && withSlack(length.minusMillis(millisLeft)).toNanos() < nanos;
+  }
+
+  private static Duration withSlack(Duration measured) {
+    return measured.plus(measured.dividedBy(8));
   }
 }

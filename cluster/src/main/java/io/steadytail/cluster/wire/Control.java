@@ -6,6 +6,7 @@ import io.microraft.model.message.RaftMessage;
 import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.cluster.lease.LeaseReport;
 import io.steadytail.engine.Trouble;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Message;
@@ -220,8 +221,22 @@ public sealed interface Control extends Message {
    * Relayed to the leader, and answered by {@link Report}. The map shows whether it took effect.
    *
    * @param giveUp whether to go on without the nodes at once, rather than drain them
+   * @param off the operator's word that they will never run again, so that they need no bar
    */
-  record Remove(NavigableSet<Integer> nodes, boolean giveUp, boolean relayed) implements Control {}
+  record Remove(
+      NavigableSet<Integer> nodes,
+      boolean giveUp,
+      boolean relayed,
+      @JsonSetter(nulls = Nulls.SET) @Nullable Boolean off)
+      implements Control {
+    public Remove(NavigableSet<Integer> nodes, boolean giveUp, boolean relayed) {
+      this(nodes, giveUp, relayed, null);
+    }
+
+    public boolean areOff() {
+      return Boolean.TRUE.equals(off);
+    }
+  }
 
   /**
    * Says that the node is about to be stopped, or no longer is. Answered by {@link Report}.
@@ -239,12 +254,14 @@ public sealed interface Control extends Message {
    * @param number the map's count, this one included
    * @param keepers for each partition that is to go on, the nodes whose copies it must use
    * @param earlier the last loss of each of those partitions that has had one
+   * @param gate for those partitions to go on with; null from release 0.5.0
    */
   record AcceptLoss(
       int number,
       NavigableSet<Integer> nodes,
       SortedMap<Integer, List<Integer>> keepers,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<Integer, AcceptedLoss> earlier)
+      @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<Integer, AcceptedLoss> earlier,
+      @JsonSetter(nulls = Nulls.SET) @Nullable WriteGate gate)
       implements Control {}
 
   /** Erases the copies that a node has set aside. Answered by {@link Report}. */
@@ -262,15 +279,18 @@ public sealed interface Control extends Message {
    * A node's {@link Inventory}.
    *
    * @param givenUp null from release 0.4.0, which offers those copies too
+   * @param gate the highest that it has; null from release 0.5.0
    */
   record Copies(
       int node,
       SortedMap<Integer, Long> values,
       @JsonSetter(nulls = Nulls.SET) @Nullable NavigableSet<Integer> givenUp,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<Integer, AcceptedLoss> losses)
+      @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<Integer, AcceptedLoss> losses,
+      @JsonSetter(nulls = Nulls.SET) @Nullable WriteGate gate)
       implements Control {
     public static Copies of(int node, Inventory held) {
-      return new Copies(node, held.values(), held.givenUp(), held.losses());
+      WriteGate gate = held.gates().stream().reduce(WriteGate.FIRST, WriteGate::orLater);
+      return new Copies(node, held.values(), held.givenUp(), held.losses(), gate);
     }
   }
 

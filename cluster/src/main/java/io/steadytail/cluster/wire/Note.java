@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *     roll's was too low
  * @param graceMillis what the last roll told of {@link Outlook#graceMillis}, if this one lacks it
  * @param awaitingSpare partitions whose copy is set aside there, while another member is removed
+ * @param heldUpBy by partition, the silent member whose removal would let it vote at no loss
  */
 public record Note(
     int node,
@@ -49,7 +50,8 @@ public record Note(
     boolean unnumbered,
     @JsonSetter(nulls = Nulls.SET) @Nullable Long newerMap,
     @JsonSetter(nulls = Nulls.SET) @Nullable Long graceMillis,
-    @JsonSetter(nulls = Nulls.SET) @Nullable NavigableSet<Integer> awaitingSpare) {
+    @JsonSetter(nulls = Nulls.SET) @Nullable NavigableSet<Integer> awaitingSpare,
+    @JsonSetter(nulls = Nulls.SET) @Nullable SortedMap<Integer, Integer> heldUpBy) {
   public boolean saysNothing() {
     return !unfit
         && !sick

@@ -4,6 +4,7 @@ import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Records;
 import io.steadytail.engine.index.Index;
+import io.steadytail.engine.index.Root;
 import io.steadytail.engine.io.Device;
 import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.log.Segment;
@@ -104,7 +105,9 @@ public final class Refill {
     return ref != Index.NONE
         && !Records.isRecords(value.partition())
         && !index.cached.holds(ref)
-        && wanted.test(value.partition(), index.entries.key(ref));
+        && (Records.isPages(value.partition())
+            ? wanted.test(Records.owner(value.partition()), Root.ownerOf(index.entries.key(ref)))
+            : wanted.test(value.partition(), index.entries.key(ref)));
   }
 
   /** What can't be read is left for a client's read, or the scrub, to report. */

@@ -6,6 +6,7 @@ import io.steadytail.core.pace.Work;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -28,10 +29,21 @@ final class ChannelFile implements DiskFile {
   record Context(IoThreads threads, Handles reading, Handles writing) {}
 
   /** The same file again, for the ring, since a channel hides its descriptor. */
-  private record Descriptor(int number) implements Closeable {
+  private static final class Descriptor implements Closeable {
+    /** Like a channel's, it is closed once a store that was dropped with open files is gone. */
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private final int number;
+    private final Cleaner.Cleanable closer;
+
+    Descriptor(int number) {
+      this.number = number;
+      closer = CLEANER.register(this, () -> new Linux().close(number));
+    }
+
     @Override
     public void close() {
-      new Linux().close(number);
+      closer.clean();
     }
   }
 

@@ -32,6 +32,9 @@ public final class Catalog {
 
   private final List<Position> openings = new ArrayList<>();
 
+  private long lastOpening;
+  private boolean continuesLastOpening;
+
   /** The openings that no position names. The manifest has their ids, which are odd, less one. */
   private final Set<Long> unnamed = new HashSet<>();
 
@@ -102,6 +105,7 @@ public final class Catalog {
   /** Ends the last opening at the sequence number that recovery reached, and starts another. */
   public void beginOpening(long opening, long sequence) {
     if (!openings.isEmpty()) {
+      lastOpening = opening();
       openings.add(new Position(openings.removeLast().opening(), sequence));
     }
     if (openings.size() >= OPENINGS_KEPT && 2 * unnamed.size() >= OPENINGS_KEPT) {
@@ -153,6 +157,16 @@ public final class Catalog {
 
   public long opening() {
     return openings.getLast().opening();
+  }
+
+  /** Any other opening than the last may have ended on another copy of the disk. */
+  public void noteEndReached(long ofOpening) {
+    continuesLastOpening = ofOpening == lastOpening && !lostKeys;
+  }
+
+  /** Whether that opening came just before this one, and all that it acknowledged is here. */
+  public boolean continues(long opening) {
+    return continuesLastOpening && opening == lastOpening;
   }
 
   /** The only way in which an opening that a position names is forgotten. */

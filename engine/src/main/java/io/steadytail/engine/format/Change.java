@@ -9,13 +9,30 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Change {
   int partition();
 
+  /** Whether no batch may end with it. */
+  default boolean joined() {
+    return false;
+  }
+
   /**
    * An item on its way into the log. It is read back as {@link Indexed}.
    *
    * @param ahead where its value was written ahead, or {@link Location#NONE} if the log takes it
+   * @param joined whether it must be in the same batch as the next change
    */
-  record Put(int partition, long sequence, Item item, long hash, Caching caching, long ahead)
+  record Put(
+      int partition,
+      long sequence,
+      Item item,
+      long hash,
+      Caching caching,
+      long ahead,
+      boolean joined)
       implements Change {
+    public Put(int partition, long sequence, Item item, long hash, Caching caching, long ahead) {
+      this(partition, sequence, item, hash, caching, ahead, false);
+    }
+
     /** The value, if the log is to hold it. */
     public byte @Nullable [] loggedValue() {
       return ahead == Location.NONE ? item.value() : null;

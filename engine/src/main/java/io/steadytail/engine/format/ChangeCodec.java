@@ -13,6 +13,7 @@ import io.steadytail.engine.format.Change.Move;
 import io.steadytail.engine.format.Change.Put;
 import io.steadytail.engine.format.Change.Remove;
 import io.steadytail.engine.format.Change.State;
+import io.steadytail.engine.index.Root;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -103,11 +104,10 @@ public final class ChangeCodec {
   private static Change read(ByteBuffer in, long base) throws MalformedException {
     byte type = in.get();
     int partition = (int) readNumber(in);
-    require(type == STATE || (partition >= 0 && partition < Records.END), "partition");
+    require(type == STATE || (partition >= 0 && partition < Records.END_OF_PAGES), "partition");
     return switch (type) {
       case PUT, INDEXED -> readEntry(type, partition, in, base);
-      case REMOVE ->
-          new Remove(partition, readBytes(in, Limits.MAX_KEY_BYTES), readUpTo(in, MAX_SEQUENCE));
+      case REMOVE -> new Remove(partition, readKey(partition, in), readUpTo(in, MAX_SEQUENCE));
       case MOVE -> new Move(partition, in.getInt(), readUpTo(in, MAX_SEQUENCE), readLocation(in));
       case DROP -> new Drop(partition);
       case STATE -> new State(partition, in.get() == 0 ? null : readBytes(in, MAX_STATE_BYTES));
@@ -130,7 +130,7 @@ public final class ChangeCodec {
   private static Indexed readEntry(byte type, int partition, ByteBuffer in, long base)
       throws MalformedException {
     long sequence = readUpTo(in, MAX_SEQUENCE);
-    byte[] key = readBytes(in, Limits.MAX_KEY_BYTES);
+    byte[] key = readKey(partition, in);
     var version = new Version(readNumber(in), in.getLong(), readNumber(in));
     long expiresAtMillis = readNumber(in);
     int packed = (int) readUpTo(in, Integer.MAX_VALUE) - 1;
@@ -173,6 +173,13 @@ public final class ChangeCodec {
   private static void writeBytes(byte[] bytes, ByteBuffer out) {
     writeNumber(bytes.length, out);
     out.put(bytes);
+  }
+
+  private static byte[] readKey(int partition, ByteBuffer in) throws MalformedException {
+    boolean ofAPage = Records.isPages(partition);
+    byte[] key = readBytes(in, ofAPage ? Root.MAX_KEY_BYTES : Limits.MAX_KEY_BYTES);
+    require(!ofAPage || key.length >= Integer.BYTES, "a page's key");
+    return key;
   }
 
   private static byte[] readBytes(ByteBuffer in, int maxLength) throws MalformedException {

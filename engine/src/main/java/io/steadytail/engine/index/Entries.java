@@ -2,7 +2,6 @@ package io.steadytail.engine.index;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.steadytail.core.Item;
-import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.engine.EngineSettings;
@@ -21,7 +20,7 @@ import java.nio.ByteOrder;
  *
  * <p>An entry is 32 bytes and the key, 8 more with an expiry, and 20 more if it is <i>wide</i>: its
  * counter, step or value's length is unusually large, or it is no string. Those choices, the key's
- * length, the low bit of the step and whether it is a hidden record are its <i>shape</i>, which its
+ * length, the low bit of the step and the kind of its partition are its <i>shape</i>, which its
  * page knows.
  */
 public final class Entries {
@@ -61,17 +60,25 @@ public final class Entries {
   private static final int EXPIRES = 1;
   private static final int ODD_STEP = 2;
   private static final int WIDE = 4;
-  private static final int HIDDEN = 8;
-  private static final int SHAPE_BITS = 4;
+  private static final int KIND_SHIFT = 3;
+  private static final int KIND = 3 << KIND_SHIFT;
+  private static final int SHAPE_BITS = 5;
 
   final ValueCache cache;
   final Shelves shelves;
 
   private final Pages pages;
   private final Slabs slabs;
-  private final byte[] keyScratch = new byte[Limits.MAX_KEY_BYTES];
+  private final byte[] keyScratch = new byte[Root.MAX_KEY_BYTES];
+  private final Lengths lengths;
 
-  Entries(Pages pages, EngineSettings settings, MemoryBudget budget) {
+  /** Knows the length of a value that is kept in pages. */
+  interface Lengths {
+    int of(int partition, byte[] key);
+  }
+
+  Entries(Pages pages, EngineSettings settings, MemoryBudget budget, Lengths lengths) {
+    this.lengths = lengths;
     this.pages = pages;
     slabs = pages.slabs;
     shelves = new Shelves(pages, Entries::sizeOf);
@@ -105,7 +112,7 @@ public final class Entries {
             || entry.type() != ValueType.STRING
             || entry.valueBytes() >= Character.MAX_VALUE;
     return entry.key().length << SHAPE_BITS
-        | (Records.isRecords(entry.partition()) ? HIDDEN : 0)
+        | (entry.partition() / Records.FIRST) << KIND_SHIFT
         | (wide ? WIDE : 0)
         | ((version.step() & 1) != 0 ? ODD_STEP : 0)
         | (entry.expiresAtMillis() != Item.NEVER ? EXPIRES : 0);
@@ -160,7 +167,7 @@ public final class Entries {
 
   public int partition(int ref) {
     int owner = (char) longAt(ref, HEAD) >>> FLAG_BITS;
-    return (shelves.shapeOf(ref) & HIDDEN) == 0 ? owner : Records.of(owner);
+    return owner + ((shelves.shapeOf(ref) & KIND) >>> KIND_SHIFT) * Records.FIRST;
   }
 
   public int segment(int ref) {
@@ -179,7 +186,7 @@ public final class Entries {
         : ValueType.lengthOf(intAt(ref, wide(shape) + WIDE_VALUE_BYTES));
   }
 
-  private ValueType type(int ref) {
+  public ValueType type(int ref) {
     int shape = shelves.shapeOf(ref);
     return (shape & WIDE) == 0
         ? ValueType.STRING
@@ -208,6 +215,13 @@ public final class Entries {
   }
 
   public Entry entry(int ref, byte[] key) {
+    ValueType type = type(ref);
+    int bytes = type.isPaged() ? lengths.of(partition(ref), key) : valueBytes(ref);
+    return new Entry(key, version(ref), expiresAtMillis(ref), bytes, type);
+  }
+
+  /** For a value in pages, this has the length of its head alone. */
+  public Entry storedEntry(int ref, byte[] key) {
     return new Entry(key, version(ref), expiresAtMillis(ref), valueBytes(ref), type(ref));
   }
 

@@ -2,6 +2,7 @@ package io.steadytail.engine.index;
 
 import io.steadytail.core.Invariant;
 import io.steadytail.core.Item;
+import io.steadytail.core.Limits;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
@@ -26,6 +27,7 @@ public final class Index {
   public static final long FIRST_STRETCH = Long.MAX_VALUE;
   public static final long NO_STRETCH = 0;
 
+  private static final int KINDS = Records.END_OF_PAGES / Records.FIRST;
   private static final int DROPPED_PER_SLICE = 1024;
   private static final int DROPPED_AT_ONCE = 64;
   private static final int SLABS_PER_TRIM = 2;
@@ -43,8 +45,11 @@ public final class Index {
   public final CachedValues cached;
   public final Tally tally = new Tally();
 
-  /** The part of {@link #tally} that is {@link Records}. */
+  /** The part of {@link #tally} that is in hidden partitions. */
   public final Tally hidden = new Tally();
+
+  /** The part of {@link #hidden} that is pages. */
+  public final Tally paged = new Tally();
 
   private final ArrayDeque<PartitionIndex> dropped = new ArrayDeque<>();
 
@@ -76,7 +81,7 @@ public final class Index {
     this.usage = usage;
     this.budget = budget;
     pages = new Pages(settings.slabBytes(), settings.offHeap(), budget::useForIndex);
-    entries = new Entries(pages, settings, budget);
+    entries = new Entries(pages, settings, budget, this::lengthInPages);
     block = new Block(pages, entries);
     cached = new CachedValues(entries);
     prefetch = new Prefetch(this::at, pages, entries);
@@ -218,8 +223,11 @@ public final class Index {
       partitions[slotOf(partition)] = null;
       countPartition(-1, partition);
       tally.subtract(in.tally);
-      if (Records.isRecords(partition)) {
+      if (Records.isHidden(partition)) {
         hidden.subtract(in.tally);
+      }
+      if (Records.isPages(partition)) {
+        paged.subtract(in.tally);
       }
       in.order.free();
       dropped.addFirst(in);
@@ -239,12 +247,15 @@ public final class Index {
 
   /** The first partition with entries from this one onward, or {@link #NONE}. */
   public int nextPartition(int from) {
-    for (int partition = from; slotOf(partition) < partitions.length; partition++) {
+    int nextKind = from - Records.owner(from) + Records.FIRST;
+    for (int partition = from;
+        partition < nextKind && slotOf(partition) < partitions.length;
+        partition++) {
       if (partitions[slotOf(partition)] != null) {
         return partition;
       }
     }
-    return Records.isRecords(from) ? NONE : nextPartition(Records.FIRST);
+    return Records.isPages(from) ? NONE : nextPartition(nextKind);
   }
 
   /** Visits the entries past a sequence number, oldest first. False if the visitor stopped it. */
@@ -316,8 +327,20 @@ public final class Index {
       return new Store.PartitionSize(0, 0, 0, 0);
     }
     Tally of = in.tally;
+    PartitionIndex itsPages = Records.isHidden(partition) ? null : at(Records.pagesOf(partition));
+    long liveBytes = of.liveBytes() + (itsPages == null ? 0 : itsPages.tally.liveBytes());
     return new Store.PartitionSize(
-        of.values(), of.tombstones(), of.liveBytes(), in.highestTombstoneCounter);
+        of.values(), of.tombstones(), liveBytes, in.highestTombstoneCounter);
+  }
+
+  public boolean hasPages(int partition) {
+    return !Records.isHidden(partition) && at(Records.pagesOf(partition)) != null;
+  }
+
+  private int lengthInPages(int partition, byte[] key) {
+    int ref = find(Records.pagesOf(partition), Root.keyOf(key, Root.NUMBER));
+    Invariant.check(ref != NONE, "a head comes with its root");
+    return Math.min(Root.decode(entries.version(ref)).length(), Limits.MAX_VALUE_BYTES);
   }
 
   /** The mark lasts until the entry is replaced. */
@@ -408,8 +431,11 @@ public final class Index {
     boolean expires = entries.dueMillis(ref) != Long.MAX_VALUE;
     in.tally.count(sign, keyBytes, valueBytes, expires);
     tally.count(sign, keyBytes, valueBytes, expires);
-    if (Records.isRecords(in.partition)) {
+    if (Records.isHidden(in.partition)) {
       hidden.count(sign, keyBytes, valueBytes, expires);
+      if (Records.isPages(in.partition)) {
+        paged.count(sign, keyBytes, valueBytes, expires);
+      }
     }
     in.versionSum += sign * entries.versionHash(ref);
     in.damagedValues += entries.isDamaged(ref) ? sign : 0;
@@ -417,7 +443,7 @@ public final class Index {
   }
 
   private void countPartition(int sign, int partition) {
-    if (!Records.isRecords(partition)) {
+    if (!Records.isHidden(partition)) {
       partitionCount += sign;
       budget.countPartition(sign);
     }
@@ -489,7 +515,9 @@ public final class Index {
 
   /** A hidden partition lies beside its owner, so that few partitions need only a short array. */
   private static int slotOf(int partition) {
-    return Records.owner(partition) << 1 | (Records.isRecords(partition) ? 1 : 0);
+    return partition >= Records.END_OF_PAGES
+        ? Integer.MAX_VALUE
+        : Records.owner(partition) * KINDS + partition / Records.FIRST;
   }
 
   private PartitionIndex atOrNew(int partition) {
@@ -497,10 +525,10 @@ public final class Index {
     if (in == null) {
       int slot = slotOf(partition);
       if (slot >= partitions.length) {
-        partitions = Arrays.copyOf(partitions, Math.min(2 * (slot + 1), Records.END));
+        partitions = Arrays.copyOf(partitions, Math.min(2 * (slot + 1), Records.END_OF_PAGES));
       }
       int expected =
-          Records.isRecords(partition) ? 0 : (int) Math.min(expectedKeys, mostKeysExpected);
+          Records.isHidden(partition) ? 0 : (int) Math.min(expectedKeys, mostKeysExpected);
       mostKeysExpected -= expected;
       in = new PartitionIndex(partition, pages, entries, block, expected);
       partitions[slot] = in;

@@ -34,7 +34,7 @@ final class Shelves {
   private final Pages pages;
   private final IntUnaryOperator bytesOfShape;
   private @Nullable Shelf[] byShape = new Shelf[0];
-  private short[] shapeOfPage = new short[0];
+  private char[] shapeOfPage = new char[0];
 
   /** Keeps the compiler from dropping the loads. */
   @SuppressWarnings("UnusedVariable")
@@ -51,7 +51,7 @@ final class Shelves {
 
   /** Loads the shapes of some entries. */
   void touch(int[] refs, int count) {
-    short[] known = shapeOfPage;
+    char[] known = shapeOfPage;
     int sum = 0;
     for (int i = 0; i < count && known.length > 0; i++) {
       sum += known[refs[i] / Pages.REFS];
@@ -118,6 +118,6 @@ final class Shelves {
     if (page >= shapeOfPage.length) {
       shapeOfPage = Arrays.copyOf(shapeOfPage, page + page / 2 + 8);
     }
-    shapeOfPage[page] = (short) shape;
+    shapeOfPage[page] = (char) shape;
   }
 }

@@ -14,7 +14,7 @@ import java.util.function.ToLongFunction;
 final class BatchEncoder {
   static final int LEFT_OUT = -1;
 
-  private static final int MAX_CHANGES = 2048;
+  static final int MAX_CHANGES = 2048;
 
   final Pieces payload = new Pieces();
   private ByteBuffer heads = ByteBuffer.allocate(1024).order(ByteOrder.LITTLE_ENDIAN);
@@ -22,24 +22,34 @@ final class BatchEncoder {
   /** The array that the batch began in, which it may have outgrown. */
   private ByteBuffer header = heads;
 
-  private final int[] ends = new int[MAX_CHANGES];
+  private int[] ends = new int[MAX_CHANGES];
 
   /**
-   * Takes the oldest changes that fit in a length, and says how many. A put is left out if a later
-   * one of its key is in the batch too, since a crash keeps both or neither.
+   * Takes the oldest changes that fit in a length, but no part of a joined run, and says how many.
+   * A put is left out if a later one of its key is in the batch too, since a crash keeps both or
+   * neither.
    */
   int encode(ArrayDeque<Change> changes, int mostBytes, ToLongFunction<Put> newestSequence) {
     int count = 0;
     int maxBytes = Batch.HEADER_BYTES;
     long lastSequence = 0;
+    int fitting = 0;
+    long lastFitting = 0;
     for (Change change : changes) {
       maxBytes += ChangeCodec.maxBytes(change);
-      if (count == MAX_CHANGES || maxBytes > mostBytes) {
+      if ((fitting >= MAX_CHANGES && count > 0) || maxBytes > mostBytes) {
         break;
       }
-      count++;
-      lastSequence = change instanceof Put put ? put.sequence() : lastSequence;
+      fitting++;
+      lastFitting = change instanceof Put put ? put.sequence() : lastFitting;
+      if (!change.joined()) {
+        count = fitting;
+        lastSequence = lastFitting;
+      }
     }
+    // A whole value's pages are one run, however many they are.
+    int room = Math.max(count, MAX_CHANGES);
+    ends = ends.length == room ? ends : new int[room];
     payload.clear();
     header = heads.position(Batch.HEADER_BYTES);
     payload.add(heads.array(), 0, Batch.HEADER_BYTES);

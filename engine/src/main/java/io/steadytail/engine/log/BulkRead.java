@@ -64,6 +64,11 @@ public final class BulkRead {
     return size;
   }
 
+  /** For a value that it is not to read. */
+  public void skip() {
+    size++;
+  }
+
   /** A tombstone only takes a number. */
   public void add(StoredValue value) {
     int number = size++;

@@ -1,5 +1,6 @@
 package io.steadytail.engine.log;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,18 +12,56 @@ import org.jspecify.annotations.Nullable;
 public final class HighWater {
   /**
    * @param nextBatch every batch before it is durable
+   * @param opening the one that got there, or zero if that is not known
    */
-  public record Mark(long storeId, long nextBatch) {}
+  public record Mark(long storeId, long nextBatch, long opening) {
+    public Mark(long storeId, long nextBatch) {
+      this(storeId, nextBatch, 0);
+    }
+  }
 
+  private final Consumer<Mark> onRise;
   private volatile @Nullable Mark mark;
+  private volatile @Nullable Mark lastEnd;
+
+  public HighWater() {
+    this(_ -> {});
+  }
+
+  /**
+   * @param onRise hears of the log's exact end, on the store's loop, after each sync and before any
+   *     change of that commit can be acknowledged
+   */
+  public HighWater(Consumer<Mark> onRise) {
+    this.onRise = onRise;
+  }
 
   /** Null until one is known. */
   public @Nullable Mark get() {
     return mark;
   }
 
-  public void set(Mark reached) {
+  /** Says how far the log must reach when the store opens. */
+  public void expect(Mark reached) {
     mark = reached;
+  }
+
+  /** Says that the mark's opening acknowledged nothing past it. */
+  public void noteLastEnd(Mark end) {
+    lastEnd = end;
+  }
+
+  /** The opening whose end the log has reached, or zero. */
+  long openingEndedBy(Mark found) {
+    Mark end = lastEnd;
+    return end != null && end.storeId == found.storeId && end.nextBatch <= found.nextBatch
+        ? end.opening
+        : 0;
+  }
+
+  void raise(Mark reached) {
+    mark = reached;
+    onRise.accept(reached);
   }
 
   /** Zero unless it is that store's. */

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * again from memory into the next (R9).
  */
 public final class LogWriter {
+  public static final int MAX_CHANGES_IN_A_BATCH = BatchEncoder.MAX_CHANGES;
 
   private record Waiter(long changes, Runnable task) {}
 
@@ -107,11 +108,16 @@ public final class LogWriter {
   /** Call it once the opening is durable. */
   public void keep(HighWater kept) {
     highWater = kept;
+    catalog.noteEndReached(kept.openingEndedBy(mark()));
     raiseHighWater();
   }
 
   private void raiseHighWater() {
-    highWater.set(new HighWater.Mark(catalog.label().storeId(), batchNumber));
+    highWater.raise(mark());
+  }
+
+  private HighWater.Mark mark() {
+    return new HighWater.Mark(catalog.label().storeId(), batchNumber, catalog.opening());
   }
 
   /** Names who knows the sequence number of the newest put of a key that is not yet durable. */
@@ -272,7 +278,7 @@ public final class LogWriter {
 
   private void write() {
     turn = null;
-    int firstBytes = pending.isEmpty() ? 0 : ChangeCodec.maxBytes(pending.getFirst());
+    int firstBytes = leastBytesOfABatch();
     Segment segment = segmentWithRoom(Batch.sectorsFor(device, Batch.HEADER_BYTES + firstBytes));
     if (segment == null) {
       return;
@@ -295,6 +301,17 @@ public final class LogWriter {
     Work work = lastForeground > durable ? Work.FOREGROUND : backgroundWork;
     new MarkedWrite(Objects.requireNonNull(segment.file), encoder.payload, mark, Label.STAMP, work)
         .start(sector, end, () -> committed(count, sectors), _ -> abandon(segment));
+  }
+
+  private int leastBytesOfABatch() {
+    int bytes = 0;
+    for (Change change : pending) {
+      bytes += ChangeCodec.maxBytes(change);
+      if (!change.joined()) {
+        break;
+      }
+    }
+    return bytes;
   }
 
   private void writeBlanks(Segment segment) {
@@ -339,6 +356,9 @@ public final class LogWriter {
   }
 
   private void committed(int count, int sectors) {
+    // Before anyone hears of the changes, so that no acknowledged write lies past the mark.
+    batchNumber++;
+    raiseHighWater();
     long start = Location.of(segmentNumber, sector * Sectors.PAYLOAD);
     for (int i = 0; i < count; i++) {
       if (i % Lookups.MAX == 0) {
@@ -353,8 +373,6 @@ public final class LogWriter {
     encoder.payload.clear();
     durable += count;
     sector += sectors;
-    batchNumber++;
-    raiseHighWater();
     loggedBytes += (long) sectors * Sectors.BYTES;
     space.logged(sectors * Sectors.BYTES);
     device.counters.commits++;

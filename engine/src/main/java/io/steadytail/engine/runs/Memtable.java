@@ -17,9 +17,13 @@ import io.steadytail.engine.format.Change.State;
 import io.steadytail.engine.index.Entries;
 import io.steadytail.engine.index.Index;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Memtable {
   private final Index index;
   private final Catalog catalog;
-  private final NavigableMap<Integer, byte[]> states = new TreeMap<>();
-  private final NavigableMap<Integer, State> changedStates = new TreeMap<>();
+  private final Int2ObjectHashMap<byte[]> states = new Int2ObjectHashMap<>();
+  private final SortedSet<Integer> stateNumbers = new TreeSet<>();
+  private final IntHashSet changedStates = new IntHashSet();
 
   private final Lookups lookups = new Lookups();
   private final long[] hashes = new long[Lookups.MAX];
@@ -59,8 +64,15 @@ public final class Memtable {
     return stateBytes;
   }
 
-  public NavigableMap<Integer, byte[]> copyOfStates() {
-    return new TreeMap<>(states);
+  public Map<Integer, byte[]> copyOfStates() {
+    return copyOfStates(Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
+  /** In order. */
+  public Map<Integer, byte[]> copyOfStates(int from, int before) {
+    Map<Integer, byte[]> some = new LinkedHashMap<>();
+    stateNumbers.subSet(from, before).forEach(number -> some.put(number, states.get(number)));
+    return some;
   }
 
   /**
@@ -107,13 +119,23 @@ public final class Memtable {
       }
       case Drop drop -> {
         index.drop(drop.partition());
-        index.drop(Records.of(drop.partition()));
+        if (!Records.isHidden(drop.partition())) {
+          index.drop(Records.of(drop.partition()));
+          index.drop(Records.pagesOf(drop.partition()));
+        }
         edits.add(change);
       }
       case State state -> {
-        stateBytes += lengthOf(state.state()) - lengthOf(states.get(state.partition()));
-        states.compute(state.partition(), (_, _) -> state.state());
-        changedStates.put(state.partition(), state);
+        byte[] next = state.state();
+        int number = state.partition();
+        byte[] last = next == null ? states.remove(number) : states.put(number, next);
+        stateBytes += lengthOf(next) - lengthOf(last);
+        if (next == null) {
+          stateNumbers.remove(number);
+        } else if (last == null) {
+          stateNumbers.add(number);
+        }
+        changedStates.add(number);
       }
       case LossAcknowledged _ -> catalog.lostKeys = false;
       case Put _ -> throw new IllegalArgumentException("a put is indexed with its location");
@@ -145,7 +167,9 @@ public final class Memtable {
   /** Hands over the edits and states since the last call. */
   Edits takeEdits() {
     Edits taken = edits;
-    changedStates.values().forEach(taken::add);
+    changedStates.stream()
+        .sorted()
+        .forEach(number -> taken.add(new State(number, states.get(number))));
     changedStates.clear();
     edits = new Edits();
     return taken;

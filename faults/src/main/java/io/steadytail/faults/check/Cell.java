@@ -18,6 +18,10 @@ record Cell(String value, @Nullable Lifetime life) {
     return !value.equals(Step.ABSENT);
   }
 
+  long earliestExpiry() {
+    return life == null ? Long.MAX_VALUE : life.earliestEnd();
+  }
+
   Result after(Step step, Call call) {
     Lifetime given = step.ttlMillis() == 0 ? null : Lifetime.of(call, step.ttlMillis());
     var written = new Cell(step.value(), given);

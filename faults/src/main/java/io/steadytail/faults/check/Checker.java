@@ -22,7 +22,7 @@ public final class Checker {
   private static final int SHOWN = 5;
 
   private final History history;
-  private final int keys;
+  private final long keys;
   private final long upgraded;
   private final LongAdder settledFailures = new LongAdder();
   private final List<Violation> violations = new ArrayList<>();
@@ -31,12 +31,9 @@ public final class Checker {
     this.history = history;
     upgraded = notes(Note.Kind.UPGRADED).mapToLong(Note::time).max().orElse(0);
     Map<String, List<Op>> byKey = history.ops().stream().collect(groupingBy(Op::key));
-    Map<String, List<Call>> callsByKey = history.calls().stream().collect(groupingBy(Call::key));
-    keys = byKey.size() + callsByKey.size();
-    violations.addAll(
-        callsByKey.values().parallelStream()
-            .flatMap(calls -> new CallSearch(calls, upgraded).firstViolation().stream())
-            .toList());
+    keys = byKey.size() + history.calls().stream().map(Call::key).distinct().count();
+    var settling = new KeyCalls.Settling(upgraded, notes(Note.Kind.MIXED).findAny().isEmpty());
+    violations.addAll(new CallSearch(history.calls(), settling).violations());
     violations.addAll(
         byKey.values().parallelStream()
             .flatMap(
@@ -115,7 +112,12 @@ public final class Checker {
     out.println("Faults: " + count(notes(Note.Kind.FAULT), note -> note.text().split(" ", 2)[0]));
     out.println("Failed writes that were settled and then read: " + settledFailures);
     out.println("Planned changes: " + notes(Note.Kind.PLANNED).count());
+    boolean hasTransactions =
+        history.calls().stream().map(Call::id).distinct().count() < history.calls().size();
     for (Promise promise : Promise.values()) {
+      if (promise == Promise.ATOMIC && !hasTransactions) {
+        continue;
+      }
       List<Violation> found = violations.stream().filter(v -> v.promise() == promise).toList();
       out.printf("%-12s %s%n", found.isEmpty() ? "held" : "BROKEN " + found.size(), promise.text());
       for (Violation violation : found.subList(0, Math.min(SHOWN, found.size()))) {

@@ -8,6 +8,7 @@ public enum Promise {
   DELETES_STAY("Deleted and expired keys never reappear"),
   LINEARIZABLE("Operations on one key are linearizable"),
   CONDITIONAL("Conditional writes are linearizable too, and none applies twice, or if refused"),
+  ATOMIC("Transactions over several keys are strictly serializable, and no cut holds half of one"),
   SETTLED("An acknowledged write stands against those that had failed before it"),
   PLANNED_CHANGES("Planned changes fail no request"),
   SHEDS_IN_ORDER("No node was seen to refuse before it shed hedges and background work"),

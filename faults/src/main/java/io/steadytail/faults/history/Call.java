@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 /**
  * One client's command, or transaction, on a key that takes conditional writes.
  *
+ * @param id shared by the parts of a transaction or a cut, which has one call for each key
  * @param follows the id of the successful call before it in a pipeline, or 0
  * @param replies one for each step, if it succeeded
  */
@@ -22,6 +23,9 @@ public record Call(
     long start,
     long end,
     String via) {
+  /** The {@code via} of reads that may be from different moments, but hold whole transactions. */
+  public static final String CUT = "cut";
+
   static final String TAG = "CALL ";
 
   public boolean ok() {

@@ -15,6 +15,8 @@ public record Note(long time, Kind kind, String text) {
     REFUSED_EARLY,
     /** What came before was an older release's doing, which made no promise for failed writes. */
     UPGRADED,
+    /** Programs of 0.5.0 take part, whose conditional writes settle a key only by changing it. */
+    MIXED,
     /** Every key has been read a last time. A record without this is incomplete. */
     END
   }

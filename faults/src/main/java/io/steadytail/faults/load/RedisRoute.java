@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
@@ -32,14 +33,29 @@ final class RedisRoute implements Route {
 
   private final String name;
   private final Supplier<List<String>> addresses;
+  private final ToIntFunction<String> withdrawals;
   private final SignIn signIn;
   private boolean mayBeRedirected;
   private boolean usesScripts;
   private String address = "";
+  private int withdrawalsBefore;
   private @Nullable Connection connection;
   private @Nullable Credentials signedInAs;
 
   RedisRoute(String name, Supplier<List<String>> addresses, SignIn signIn) {
+    this(name, addresses, _ -> 0, signIn);
+  }
+
+  /**
+   * As behind a load balancer, a connection ends when its address is withdrawn. A client that was
+   * idle until the address came back can tell that only by the count of its {@code withdrawals}.
+   */
+  RedisRoute(
+      String name,
+      Supplier<List<String>> addresses,
+      ToIntFunction<String> withdrawals,
+      SignIn signIn) {
+    this.withdrawals = withdrawals;
     this.signIn = signIn;
     this.name = name;
     this.addresses = addresses;
@@ -53,7 +69,7 @@ final class RedisRoute implements Route {
 
   /** The same way, on which calls go as scripts. */
   RedisRoute withScripts() {
-    var route = new RedisRoute("script", addresses, signIn);
+    var route = new RedisRoute("script", addresses, withdrawals, signIn);
     route.usesScripts = true;
     return route;
   }
@@ -112,9 +128,11 @@ final class RedisRoute implements Route {
     if (connection == null
         || !Objects.equals(user, signedInAs)
         || !choices.contains(address)
+        || withdrawals.applyAsInt(address) != withdrawalsBefore
         || random.nextInt(500) == 0) {
       close();
       address = choices.get(random.nextInt(choices.size()));
+      withdrawalsBefore = withdrawals.applyAsInt(address);
       connection = new Connection(this::openSocket);
       connection.connect();
       connection.setSoTimeout(TIMEOUT_MILLIS);

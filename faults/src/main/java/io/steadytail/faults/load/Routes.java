@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * The ways into a cluster. Of the two shared Java clients, the first has one loop and is called
@@ -16,6 +17,7 @@ public final class Routes implements AutoCloseable {
   private static final Duration LARGE_VALUE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Supplier<List<String>> nodes;
+  private final ToIntFunction<String> withdrawals;
   private final List<String> gateways;
   private final int shardPortStep;
   private final SignIn signIn;
@@ -26,10 +28,12 @@ public final class Routes implements AutoCloseable {
 
   /**
    * A {@code shardPortStep} of zero means that the shards have no ports. Until {@code sameWire},
-   * Redis clients stand in for the Java ones.
+   * Redis clients stand in for the Java ones. {@code withdrawals} counts how often an address has
+   * left {@code nodes}.
    */
   public Routes(
       Supplier<List<String>> nodes,
+      ToIntFunction<String> withdrawals,
       List<String> gateways,
       int shardPortStep,
       SignIn signIn,
@@ -37,13 +41,14 @@ public final class Routes implements AutoCloseable {
     this.sameWire = sameWire;
     this.shardPortStep = shardPortStep;
     this.nodes = nodes;
+    this.withdrawals = withdrawals;
     this.gateways = gateways;
     this.signIn = signIn;
   }
 
   /** Java clients stand in for the Redis ones. */
   public static Routes ofJavaClients(List<String> seeds) {
-    var routes = new Routes(() -> seeds, List.of(), 0, SignIn.NONE, () -> true);
+    var routes = new Routes(() -> seeds, _ -> 0, List.of(), 0, SignIn.NONE, () -> true);
     routes.javaOnly = true;
     return routes;
   }
@@ -137,7 +142,7 @@ public final class Routes implements AutoCloseable {
   }
 
   private Route node() {
-    return javaOnly ? java(0) : new RedisRoute("node", nodes, signIn);
+    return javaOnly ? java(0) : new RedisRoute("node", nodes, withdrawals, signIn);
   }
 
   /** As {@link #any}, but all share one Java client and one node. */

@@ -89,9 +89,7 @@ final class BadDisks {
     outages.operator().awaitHealthy();
     outages.operator().stop(nodes, true);
     Folders.delete(nodes.getFirst().folder());
-    outages.operator().noteLostDisk(nodes.getFirst());
     outages.operator().start(nodes);
-    outages.operator().vouchForRestarts();
     outages.pause(10_000);
     bursts.sweepTinyKeys(true, 10);
     outages.operator().awaitHealed();

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -32,6 +33,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Server gateway;
   private final List<Server> everStarted = new CopyOnWriteArrayList<>();
   private final List<Server> members = new CopyOnWriteArrayList<>();
+  private final Map<String, Integer> withdrawals = new ConcurrentHashMap<>();
   private volatile List<String> published = List.of();
   private volatile Path build;
   private volatile boolean sameWire;
@@ -225,6 +227,12 @@ public final class LocalCluster implements AutoCloseable {
 
   void unpublish(Server node) {
     published = published.stream().filter(address -> !address.equals(node.address())).toList();
+    withdrawals.merge(node.address(), 1, Integer::sum);
+  }
+
+  /** How often clients have been told to leave an address. */
+  public int withdrawals(String address) {
+    return withdrawals.getOrDefault(address, 0);
   }
 
   void forget(Server node) {

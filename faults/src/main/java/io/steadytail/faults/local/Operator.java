@@ -33,6 +33,7 @@ public final class Operator {
   private final Set<Server> lostDisks = new HashSet<>();
   private final Map<Server, Integer> startsWhenHealthy = new HashMap<>();
   private boolean hasAcceptedLoss;
+  private boolean isToldToOpen;
 
   public Operator(LocalCluster cluster, Recorder recorder) {
     this.cluster = cluster;
@@ -68,16 +69,11 @@ public final class Operator {
             .anyMatch(node -> node.starts() > startsWhenHealthy.getOrDefault(node, 1));
   }
 
-  void vouchForRestarts() throws IOException, InterruptedException {
-    awaitProblem("this loses nothing", () -> {});
-    Thread.sleep(5_000); // Partitions come to ask at different moments.
-    takeAdviceOnLostDisk(problems());
-  }
-
   void acceptLoss(String arguments) throws IOException, InterruptedException {
     hasAcceptedLoss = true;
     String said = cluster.admin(("accept-loss --yes " + arguments).split(" "));
     recorder.note(Note.Kind.INFO, "accept-loss said: " + said);
+    isToldToOpen |= said.contains("standby open");
   }
 
   private void takeAdviceOnLostDisk(String problems) throws IOException, InterruptedException {
@@ -125,6 +121,10 @@ public final class Operator {
               Note.Kind.INFO,
               "%d nodes healthy after %.1f s"
                   .formatted(serving.size(), (recorder.now() - start) / 1e9));
+          if (isToldToOpen) {
+            recorder.note(Note.Kind.INFO, cluster.admin("standby", "open"));
+            isToldToOpen = false;
+          }
           cluster.publish();
           lostDisks.clear();
           cluster.members().forEach(node -> startsWhenHealthy.put(node, node.starts()));

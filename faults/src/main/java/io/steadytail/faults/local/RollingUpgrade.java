@@ -33,6 +33,7 @@ public final class RollingUpgrade {
 
   /** The older build's Java clients send up to {@code rate} requests a second. */
   public void run(int rate, Load load) throws IOException, InterruptedException {
+    recorder.note(Note.Kind.MIXED, "the older build's gateways stay to the end");
     int before = clusterVersion();
     if (before == ClusterVersion.NEWEST) {
       recorder.note(Note.Kind.INFO, "this build has no later version, so its nodes claim one");

@@ -5,6 +5,7 @@ import io.steadytail.faults.history.Recorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,7 +43,10 @@ record Tracer(Server node, Process process) {
       throws IOException, InterruptedException {
     for (Tracer tracer : tracers) {
       tracer.process.destroy();
-      tracer.process.waitFor();
+      // It can wait for ever to let go of a node that has just ended.
+      if (!tracer.process.waitFor(Duration.ofSeconds(10))) {
+        tracer.process.destroyForcibly().waitFor();
+      }
     }
     long failed = failedCalls(tracers);
     if (failed == 0) {

@@ -57,6 +57,8 @@ class CallSearchTest {
       an uncertain count lands after a put | INCRBY:5::0 UNCERTAIN 0 1; SET:70::0 yes 2 3; GET:::0 75 4 5
       an uncertain put replaces a count | SET:70::0 UNCERTAIN 0 1; INCRBY:5::0 5 2 3; GET:::0 70 4 5
       an abandoned put undoes a delete | SET:70::0 UNANSWERED 0 1; DEL:::0 no 2 3; INCRBY:1::0 71 4 5
+      a put undoes a take that found nothing | SET_NX:1::0 UNCERTAIN 0 1; GETDEL:::0 nil 2 3; GET:::0 1 4 5
+      a delete undoes a lost race | SET:1::0 yes 0 1; DEL:::0 UNCERTAIN 2 3; SET_NX:2::0 no 4 5; GET:::0 nil 6 7
       garbled bytes | SET:1::0 yes 0 1; GETDEL:::0 ? 2 3
       """)
   void aBadHistoryFails(String name, String calls) {
@@ -69,7 +71,7 @@ class CallSearchTest {
       textBlock =
           """
       counts in either order | INCRBY:1::0 3 0 3; INCRBY:2::0 2 1 2
-      a take that finds nothing settles nothing | SET_NX:1::0 UNCERTAIN 0 1; GETDEL:::0 nil 2 3; GET:::0 1 4 5
+      a read settles nothing | SET_NX:1::0 UNCERTAIN 0 1; GET:::0 nil 2 3; GET:::0 1 4 5
       an unseen winner | SET_NX:1::0 UNCERTAIN 0 1; SET_NX:2::0 no 2 3; DEL:::0 yes 4 5
       an unseen append | APPEND:1,::0 UNCERTAIN 0 1; APPEND:2,::0 4 2 3; DEL:::0 yes 4 5; GET:::0 nil 6 7
       a lock expires | SET_NX:1::2000 yes 0 1; SET_NX:2::0 no 1 2; SET_NX:3::0 yes 3 4
@@ -80,7 +82,16 @@ class CallSearchTest {
     assertThat(broken(calls)).isEmpty();
   }
 
-  private static List<Promise> broken(String calls) {
+  @Test
+  void besideOlderProgramsOnlyAChangeSettlesAKey() {
+    String failed = "SET_NX:1::0 UNCERTAIN 0 1; ";
+    assertThat(broken(failed + "GETDEL:::0 nil 2 3; GET:::0 1 4 5", "# 0 MIXED x")).isEmpty();
+    assertThat(broken(failed + "DEL:::0 yes 2 3; GET:::0 1 4 5", "# 0 MIXED x")).isNotEmpty();
+    assertThat(broken("SET:7::0 UNCERTAIN 0 1; INCRBY:5::0 5 2 3; GET:::0 7 4 5", "# 0 MIXED x"))
+        .isNotEmpty();
+  }
+
+  private static List<Promise> broken(String calls, String... notes) {
     List<String> lines = new ArrayList<>(List.of("# 0 END x"));
     for (String call : calls.split("; ", -1)) {
       String[] fields = (call + " 0").split(" ", -1);
@@ -89,6 +100,7 @@ class CallSearchTest {
           "CALL %d %s k %s %s %s000000000 %s000000000 test"
               .formatted(lines.size(), fields[4], fields[0], result, fields[2], fields[3]));
     }
+    lines.addAll(List.of(notes));
     return new Checker(History.parse(lines.stream()))
         .violations().stream().map(Violation::promise).toList();
   }
@@ -100,9 +112,8 @@ class CallSearchTest {
     for (int i = 0; i < HISTORIES; i++) {
       List<Call> calls = randomHistory(random);
       boolean expected = someOrderFits(calls, Cell.ABSENT, 0);
-      assertThat(new CallSearch(calls, Long.MAX_VALUE).deadEnd().isEmpty())
-          .as("%s", calls)
-          .isEqualTo(expected);
+      var search = new CallSearch(calls, new KeyCalls.Settling(Long.MAX_VALUE, true));
+      assertThat(search.violations().isEmpty()).as("%s", calls).isEqualTo(expected);
       good += expected ? 1 : 0;
     }
     assertThat(good).isBetween(HISTORIES / 5, HISTORIES * 4 / 5);

@@ -79,7 +79,9 @@ public record Answer(
       case DONE -> false;
       case ABORTED -> reply != null;
       case SKIPPED ->
-          command instanceof Command.Typed && reply != null && ResultWire.isProblem(reply);
+          (command instanceof Command.Typed || command instanceof Command.Across)
+              && reply != null
+              && ResultWire.isProblem(reply);
       default -> true;
     };
   }

@@ -29,7 +29,7 @@ public final class Answers {
   /** The value before is the last one that was given. */
   private static final int SAME_VALUE = 32;
 
-  /** These travel as {@link Status#TOO_LARGE} with a bit that release 0.4.0 passes over. */
+  /** These travel as {@link Status#TOO_LARGE} with a bit of their own, as was released. */
   private static final int TOO_MUCH_WORK = 64;
 
   private static final int FAILED = 128;
@@ -57,10 +57,15 @@ public final class Answers {
     long nowMillis = applied.answers().getFirst().nowMillis();
     byte[] reason = unrun == null ? null : unrun.reply();
     if (unrun != null && reason != null && unrun.status() == Status.STOPPED) {
-      byte[] error = Arrays.copyOfRange(reason, "-".length(), reason.length - "\r\n".length());
+      byte[] error = errorIn(reason);
       return Applied.voided(commands, new Answer(Status.FAILED, base, base, nowMillis, error));
     }
     return Applied.voided(commands, new Answer(Status.TOO_LARGE, base, base, nowMillis, reason));
+  }
+
+  /** The words of a stopped script's reply. */
+  static byte[] errorIn(byte[] reply) {
+    return Arrays.copyOfRange(reply, "-".length(), reply.length - "\r\n".length());
   }
 
   /** Whether nothing was applied, for a cause that may lie with any one of the commands. */
@@ -189,6 +194,12 @@ public final class Answers {
       case STOPPED -> Status.STOPPED;
       default -> sent;
     };
+  }
+
+  static boolean returnsAValue(Command command) {
+    return returnsValueBefore(command)
+        || command instanceof Command.Add
+        || command instanceof Command.AddDecimal;
   }
 
   private static boolean returnsValueBefore(Command command) {

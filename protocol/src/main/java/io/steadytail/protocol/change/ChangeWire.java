@@ -13,6 +13,7 @@ import io.steadytail.protocol.change.Command.Expire;
 import io.steadytail.protocol.change.Command.Look;
 import io.steadytail.protocol.change.Command.Put;
 import io.steadytail.protocol.change.Command.When;
+import io.steadytail.protocol.collection.KeysVerb;
 import io.steadytail.protocol.collection.Verb;
 import io.steadytail.protocol.net.Wire;
 import java.math.BigDecimal;
@@ -32,10 +33,13 @@ public final class ChangeWire {
   private static final int RESTORE = 9;
   private static final int SCRIPT = 10;
   private static final int IF_UNCHANGED_WITH_LOSSES = 11;
+  private static final int ALL_OR_NOTHING = 12;
+  private static final int ATOMICALLY = 13;
+  private static final int ON = 14;
+  private static final int ACROSS = 15;
 
-  private static final Verb[] VERBS = Verb.values();
-  private static final ValueType[] TYPES = ValueType.values();
   private static final When[] WHENS = When.values();
+  private static final Command.Atomically.Mode[] MODES = Command.Atomically.Mode.values();
   private static final Life.Kind[] LIVES = Life.Kind.values();
 
   private ChangeWire() {}
@@ -44,15 +48,13 @@ public final class ChangeWire {
     Wire.writeList(out, commands, ChangeWire::write);
   }
 
-  /** For release 0.4.0, which would drop the link for a watch that names losses. */
-  public static void writeWithoutLosses(ByteBuf out, List<Command> commands) {
-    Wire.writeList(out, commands, (to, command) -> write(to, withoutLosses(command)));
-  }
-
-  private static Command withoutLosses(Command command) {
-    return command instanceof Command.IfUnchanged(Watch watch, int commands)
-        ? new Command.IfUnchanged(new Watch(watch.version(), watch.exists(), watch.era()), commands)
-        : command;
+  /** For a link of version 4, which has no type for {@link Command.AllOrNothing}. */
+  public static void writeCommandsAtVersion4(ByteBuf out, List<Command> commands) {
+    Wire.writeList(
+        out,
+        commands,
+        (to, each) ->
+            write(to, each instanceof Command.AllOrNothing(int count) ? idleWatch(count) : each));
   }
 
   public static List<Command> readCommands(ByteBuf in) {
@@ -85,19 +87,26 @@ public final class ChangeWire {
       case Append append -> Wire.writeValue(out.writeByte(APPEND), append.suffix());
       case Command.Typed typed ->
           Wire.writeList(
-              out.writeByte(TYPED).writeByte(typed.verb().ordinal()).writeLong(typed.seed()),
+              out.writeByte(TYPED).writeByte(typed.verb().number()).writeLong(typed.seed()),
               typed.words(),
               Wire::writeValue);
       case Command.Restore restore -> {
-        Wire.writeValue(
-            out.writeByte(RESTORE).writeByte(restore.type().ordinal()), restore.value());
+        Wire.writeValue(out.writeByte(RESTORE).writeByte(restore.type().number()), restore.value());
         writeLife(out, restore.life());
       }
       case Command.Script script -> {
         out.writeByte(SCRIPT).writeInt(script.replyBytes()).writeBoolean(script.inTransaction());
         Wire.writeValue(out.writeLong(script.passedMillis()), script.call());
       }
-      case Command.AllOrNothing(int commands) -> write(out, idleWatch(commands));
+      case Command.Atomically terms ->
+          out.writeByte(ATOMICALLY).writeByte(terms.mode().ordinal()).writeInt(terms.answerBytes());
+      case Command.On on -> Wire.writeList(out.writeByte(ON), on.keys(), Wire::writeKey);
+      case Command.Across across ->
+          Wire.writeList(
+              out.writeByte(ACROSS).writeByte(across.verb().number()),
+              across.words(),
+              Wire::writeValue);
+      case Command.AllOrNothing(int commands) -> out.writeByte(ALL_OR_NOTHING).writeInt(commands);
       case Command.IfUnchanged(Watch watch, int commands) -> {
         if (watch.losses().isEmpty()) {
           out.writeByte(IF_UNCHANGED);
@@ -128,12 +137,13 @@ public final class ChangeWire {
       case ADD_DECIMAL -> new AddDecimal(readDecimal(in));
       case APPEND -> new Append(readOperand(in));
       case TYPED -> {
-        Verb verb = VERBS[in.readUnsignedByte()];
+        Verb verb = Verb.ofNumber(in.readUnsignedByte());
         long seed = in.readLong();
         yield new Command.Typed(verb, Wire.readList(in, ChangeWire::readOperand), seed);
       }
       case RESTORE ->
-          new Command.Restore(TYPES[in.readUnsignedByte()], readOperand(in), readLife(in));
+          new Command.Restore(
+              ValueType.ofNumber(in.readUnsignedByte()), readOperand(in), readLife(in));
       case SCRIPT -> {
         int replyBytes = in.readInt();
         boolean inTransaction = in.readBoolean();
@@ -142,13 +152,19 @@ public final class ChangeWire {
       }
       case IF_UNCHANGED -> readGuard(in, List.of());
       case IF_UNCHANGED_WITH_LOSSES -> readGuard(in, Wire.readList(in, ByteBuf::readLong));
+      case ALL_OR_NOTHING -> new Command.AllOrNothing(in.readInt());
+      case ATOMICALLY -> new Command.Atomically(MODES[in.readUnsignedByte()], in.readInt());
+      case ON -> new Command.On(Wire.readList(in, Wire::readKey));
+      case ACROSS ->
+          new Command.Across(
+              KeysVerb.ofNumber(in.readUnsignedByte()), Wire.readList(in, ChangeWire::readOperand));
       default -> throw new IllegalArgumentException("unknown command " + type);
     };
   }
 
   /**
-   * How {@link Command.AllOrNothing} travels: as a watch that never holds and guards nothing, with
-   * the count for its era. Release 0.4.0 passes over that, and would drop the link for a new type.
+   * How {@link Command.AllOrNothing} travels at version 4: as a watch that never holds and guards
+   * nothing, with the count for its era. It can go with that version.
    */
   private static Command idleWatch(int count) {
     return new Command.IfUnchanged(new Watch(Version.ABSENT, true, count), 0);

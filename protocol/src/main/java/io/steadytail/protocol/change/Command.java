@@ -2,6 +2,7 @@ package io.steadytail.protocol.change;
 
 import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.ValueType;
+import io.steadytail.protocol.collection.KeysVerb;
 import io.steadytail.protocol.collection.Result;
 import io.steadytail.protocol.collection.Table;
 import io.steadytail.protocol.collection.Verb;
@@ -104,8 +105,6 @@ public sealed interface Command {
   /**
    * If one of its commands {@linkplain Answer#hasFailed fails}, that one leaves the key as this
    * found it, and the others are aborted. Within another, it only joins that one.
-   *
-   * <p>A node of release 0.4.0 aborts the guard itself, and runs the commands without it.
    */
   record AllOrNothing(int commands) implements Guard {
     public AllOrNothing {
@@ -118,6 +117,109 @@ public sealed interface Command {
     public Command governing(int count) {
       return count == 0 ? new Look(false) : new AllOrNothing(count);
     }
+  }
+
+  /** A part of a request on several keys of one slot, which a {@link Keyspace} runs. */
+  sealed interface OfSeveralKeys extends Command {
+    @Override
+    default int since() {
+      return ClusterVersion.RELEASE_0_6;
+    }
+
+    @Override
+    default boolean readsValue() {
+      return false;
+    }
+
+    @Override
+    default boolean mayGrow() {
+      return false;
+    }
+
+    @Override
+    default boolean onlyLooks() {
+      return true;
+    }
+  }
+
+  /**
+   * Begins such a request. Any watch in it guards the whole.
+   *
+   * @param answerBytes the room that its caller has. If the answers need more, nothing is applied
+   */
+  record Atomically(Mode mode, int answerBytes) implements OfSeveralKeys {
+    /** They travel by their positions. */
+    public enum Mode {
+      /** It changes nothing, and needs no right to write. */
+      READ,
+      /** A command that fails is left out, and the others are applied. */
+      AS_IN_REDIS,
+      ALL_OR_NOTHING
+    }
+
+    public Atomically {
+      if (answerBytes < 0 || answerBytes > Answers.MAX_BYTES) {
+        throw new IllegalArgumentException("no message holds " + answerBytes + " bytes");
+      }
+    }
+
+    @Override
+    public int weight() {
+      return 0;
+    }
+  }
+
+  /**
+   * Names the keys of the commands that follow. A script or an {@link Across} takes them all, and
+   * any other command the first.
+   */
+  record On(List<byte[]> keys) implements OfSeveralKeys {
+    public On {
+      if (keys.isEmpty()) {
+        throw new IllegalArgumentException("a command needs a key");
+      }
+    }
+
+    @Override
+    public int bytes() {
+      return bytesOf(keys);
+    }
+
+    @Override
+    public int weight() {
+      return 0;
+    }
+  }
+
+  /** A command on several keys. Its {@link Answer#result} is what Redis would reply. */
+  record Across(KeysVerb verb, List<byte[]> words) implements OfSeveralKeys {
+    @Override
+    public boolean readsValue() {
+      return verb.readsValues();
+    }
+
+    @Override
+    public boolean mayGrow() {
+      return verb.mayGrow();
+    }
+
+    @Override
+    public boolean onlyLooks() {
+      return !verb.writes();
+    }
+
+    @Override
+    public int bytes() {
+      return bytesOf(words);
+    }
+  }
+
+  private static int bytesOf(List<byte[]> words) {
+    long bytes = 0;
+    for (byte[] word : words) {
+      bytes += Integer.BYTES + word.length;
+    }
+    return (int) Math.min(bytes, Integer.MAX_VALUE);
   }
 
   /** Changes nothing. */
@@ -282,11 +384,7 @@ public sealed interface Command {
 
     @Override
     public int bytes() {
-      long bytes = 0;
-      for (byte[] word : words) {
-        bytes += Integer.BYTES + word.length;
-      }
-      return (int) Math.min(bytes, Integer.MAX_VALUE);
+      return bytesOf(words);
     }
 
     @Override
@@ -316,12 +414,25 @@ public sealed interface Command {
 
     /** The reply of one that only looks. */
     public Result lookAt(Content content) {
+      if (content.type().isPaged() && content.type().packed() == verb.type()) {
+        return new Result.Problem(Table.NOT_READ_WHOLE);
+      }
       try {
-        return verb.run(words, seed, content.tableOf(verb.type(), Work.unlimited()));
+        return content.type() == ValueType.REPLY
+            ? resultOf(Commands.lookAt(List.of(this), content).getFirst())
+            : verb.run(words, seed, content.tableOf(verb.type(), Work.unlimited()));
       } catch (RuntimeException | AssertionError bug) {
         Commands.report(bug);
         return new Result.Problem("ERR " + Answer.FAILED);
       }
+    }
+
+    private static Result resultOf(Answer answer) {
+      if (answer.reply() != null) {
+        return answer.result();
+      }
+      boolean isBug = answer.status() == Answer.Status.FAILED;
+      return new Result.Problem("ERR " + (isBug ? Answer.FAILED : Answer.TOO_MUCH_WORK));
     }
   }
 

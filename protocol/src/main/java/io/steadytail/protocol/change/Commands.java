@@ -1,12 +1,19 @@
 package io.steadytail.protocol.change;
 
 import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Command.Expire;
 import io.steadytail.protocol.change.Command.Put;
+import io.steadytail.protocol.collection.KeysVerb;
+import io.steadytail.protocol.collection.PagesMissing;
 import io.steadytail.protocol.collection.Work;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +43,19 @@ public final class Commands {
    * The outcome of a list of commands.
    *
    * @param result the very same object as the base, unless some command is done
+   * @param changed in its place, for a request on several keys
+   * @param missing the keys that such a request needs and was not given. If any, nothing else
+   *     counts
    */
-  public record Applied(List<Answer> answers, Content result) {
+  public record Applied(
+      List<Answer> answers,
+      Content result,
+      Map<ByteBuffer, Content> changed,
+      Set<ByteBuffer> missing) {
+    public Applied(List<Answer> answers, Content result) {
+      this(answers, result, Map.of(), Set.of());
+    }
+
     /** Nothing is applied, and each command has the same answer. */
     static Applied voided(List<Command> commands, Answer answer) {
       return new Applied(Collections.nCopies(commands.size(), answer), answer.before());
@@ -61,6 +79,22 @@ public final class Commands {
     return commands.stream().anyMatch(Command::readsValue);
   }
 
+  /** The pages of a collection that they are sure or likely to need. */
+  public static BitSet pagesOf(List<Command> commands, int pageCount, int length) {
+    boolean mayBePacked = length <= Limits.MAX_CHANGED_VALUE_BYTES;
+    var numbers = new BitSet();
+    for (Command command : commands) {
+      if (command instanceof Command.Typed typed) {
+        typed.verb().addPagesOf(typed.words(), pageCount, numbers);
+      } else if (mayBePacked
+          && (command instanceof Command.Script
+              || (command instanceof Command.Look && command.readsValue()))) {
+        numbers.set(0, pageCount);
+      }
+    }
+    return numbers;
+  }
+
   /** Whether only an {@link Interpreter} can work them out. */
   public static boolean haveScript(List<Command> commands) {
     for (Command command : commands) {
@@ -75,6 +109,13 @@ public final class Commands {
     return commands.stream().allMatch(Command::onlyLooks);
   }
 
+  /** Whether it is a write, which settles its key even if it changes nothing (C16). */
+  public static boolean isWrite(Command command) {
+    return !command.onlyLooks()
+        && !(command instanceof Command.Guard)
+        && !command.equals(TIMED_LOOK);
+  }
+
   /** Whether they leave the key as it is, or delete it, so that there is no value to store. */
   public static boolean onlyDelete(List<Command> commands) {
     return commands.stream()
@@ -82,7 +123,8 @@ public final class Commands {
             each ->
                 each.onlyLooks()
                     || each instanceof Command.Guard
-                    || each instanceof Command.Delete);
+                    || each instanceof Command.Delete
+                    || (each instanceof Command.Across across && across.verb() == KeysVerb.DEL));
   }
 
   /** Whether some life is given as a duration, so that they can't run without the time. */
@@ -118,7 +160,10 @@ public final class Commands {
 
   /** Whether one request can hold them. */
   public static boolean fit(List<Command> commands) {
-    return weight(commands) <= MAX_WEIGHT && bytes(commands) <= MAX_BYTES;
+    // Those that name keys weigh nothing, and each is followed by one that does.
+    return weight(commands) <= MAX_WEIGHT
+        && commands.size() <= 2 * MAX_WEIGHT + 1
+        && bytes(commands) <= MAX_BYTES;
   }
 
   public static long bytes(List<Command> commands) {
@@ -143,9 +188,35 @@ public final class Commands {
   public static boolean mayTakeLong(List<Command> commands, long valueBytes) {
     int typed = 0;
     for (Command command : commands) {
-      typed += command instanceof Command.Typed ? 1 : 0;
+      typed += command instanceof Command.Typed || command instanceof Command.Across ? 1 : 0;
     }
     return typed > 0 && Work.mayTakeLong(typed, valueBytes + bytes(commands));
+  }
+
+  /** The same for a key whose rows may be in pages, of which they may need only a few. */
+  public static boolean mayTakeLong(List<Command> commands, Content base) {
+    boolean touchFew =
+        base.pages() != null
+            && commands.stream()
+                .noneMatch(each -> each instanceof Command.Typed typed && typed.verb().isHeavy());
+    return mayTakeLong(commands, touchFew ? 0 : base.valueBytes());
+  }
+
+  /** The answers of commands that only look, on what a read with them as its query has found. */
+  public static List<Answer> lookAt(List<Command> query, Content found) {
+    return found.type() == ValueType.REPLY
+        ? Answers.decode(Objects.requireNonNull(found.value()))
+        : apply(query, found, 0).answers();
+  }
+
+  /** Whether a read may take them to a replica. */
+  public static boolean areQuery(List<Command> commands) {
+    return fit(commands)
+        && commands.stream()
+            .allMatch(
+                each ->
+                    each instanceof Command.AllOrNothing
+                        || (each instanceof Command.Typed && each.onlyLooks()));
   }
 
   /** Runs commands as a {@link Sequence}. None may be a script. */
@@ -175,6 +246,8 @@ public final class Commands {
       return new Applied(chains.answers, sequence.result());
     } catch (Work.Exhausted e) {
       return Applied.voided(commands, sequence.voiding(Answer.Status.TOO_MUCH_WORK));
+    } catch (PagesMissing missing) {
+      throw missing;
     } catch (RuntimeException | AssertionError bug) {
       report(bug);
       return Applied.voided(commands, sequence.voiding(Answer.Status.FAILED));

@@ -1,6 +1,7 @@
 package io.steadytail.protocol.change;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public record KeptAnswers(boolean isDigest, byte[] bytes) {
   /** For a receipt of an older release. No answers match it. */
   public static final KeptAnswers LOST = new KeptAnswers(true, new byte[0]);
+
+  /** For a request that asks only whether something is so. */
+  public static final KeptAnswers NONE = new KeptAnswers(false, new byte[0]);
 
   /** Receipts are written again with every round. */
   private static final int MAX_BYTES = 255;
@@ -38,6 +42,16 @@ public record KeptAnswers(boolean isDigest, byte[] bytes) {
 
   public void write(ByteBuf out) {
     out.writeBoolean(isDigest).writeByte(bytes.length).writeBytes(bytes);
+  }
+
+  public byte[] encode() {
+    byte[] encoded = new byte[2 + bytes.length];
+    write(Unpooled.wrappedBuffer(encoded).clear());
+    return encoded;
+  }
+
+  public static KeptAnswers decode(byte[] encoded) {
+    return read(Unpooled.wrappedBuffer(encoded));
   }
 
   public static KeptAnswers read(ByteBuf in) {

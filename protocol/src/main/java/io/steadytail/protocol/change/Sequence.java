@@ -16,6 +16,7 @@ import io.steadytail.protocol.collection.ResultWire;
 import io.steadytail.protocol.collection.Table;
 import io.steadytail.protocol.collection.Work;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -31,8 +32,28 @@ public final class Sequence {
           throw new IllegalStateException("a script needs an interpreter");
         };
 
+    /** For a collection that is {@linkplain Content#isOnlyInPages too large} to hand to one. */
+    Scripts STOPPED =
+        (script, before, nowMillis) ->
+            new Answer(
+                Status.STOPPED,
+                before,
+                before,
+                nowMillis,
+                ("-" + Table.NOT_READ_WHOLE + "\r\n").getBytes(StandardCharsets.US_ASCII));
+
     /** Unless the answer is done, it leaves {@code before}. */
     Answer run(Command.Script script, Content before, long nowMillis);
+
+    /** In a request on several keys, which is void if the script fails. */
+    default Answer run(Command.Script script, Keyspace keys) {
+      byte[] key = keys.named().getFirst();
+      Answer answer = run(script, keys.contentOf(key), keys.nowMillis());
+      if (answer.isDone()) {
+        keys.replace(key, answer.after());
+      }
+      return answer;
+    }
   }
 
   private final Content base;
@@ -63,7 +84,7 @@ public final class Sequence {
 
   public Answer run(Command command) {
     if (command instanceof Command.Script || (command instanceof Look && command.readsValue())) {
-      content = result();
+      content = result().packed();
     }
     var step = new Step(content, nowMillis);
     Answer answer;
@@ -98,9 +119,14 @@ public final class Sequence {
     return changed;
   }
 
+  /** The same as {@link #result}, but for a collection's bytes, which take long to work out. */
+  Content outline() {
+    return content;
+  }
+
   /** The very same object as the base, unless some command is done. */
   public Content result() {
-    return changed && table != null ? content.withValue(table.value()) : content;
+    return changed && table != null ? content.with(table) : content;
   }
 
   /** Returns what undoes all later commands, and then gives the content. It is for one use. */
@@ -128,6 +154,9 @@ public final class Sequence {
   private record Step(Content before, long now) {
     /** The table is null if the key holds another type. */
     Answer run(Command.Typed typed, @Nullable Table table) {
+      if (before.type().isPaged() && before.type().packed() == typed.verb().type()) {
+        return replying(Status.TOO_LARGE, before, new Result.Problem(Table.NOT_READ_WHOLE));
+      }
       Result result;
       try {
         result = typed.verb().attempt(typed.words(), typed.seed(), table);
@@ -145,7 +174,9 @@ public final class Sequence {
         return replying(Status.SKIPPED, before, result);
       }
       table.commit();
-      var after = new Content(null, table.valueBytes(), before.expiresAtMillis(), table.type());
+      var after =
+          new Content(
+              null, Content.shown(table.valueBytes()), before.expiresAtMillis(), table.type());
       return replying(Status.DONE, table.size() == 0 ? Content.ABSENT : after, result);
     }
 
@@ -161,6 +192,7 @@ public final class Sequence {
       }
       return switch (command) {
         case Command.Typed unused -> throw new AssertionError("it runs on a table");
+        case Command.OfSeveralKeys unused -> throw new AssertionError("a keyspace runs it");
         case Command.Script unused -> throw new AssertionError("an interpreter runs it");
         case Command.Restore(ValueType type, byte[] value, Life life) ->
             live(new Content(value, value.length, 0, type), life);
@@ -241,10 +273,7 @@ public final class Sequence {
 
     private Answer live(Content content, Life life) {
       long at = life.expiresAtMillis(before.expiresAtMillis(), now);
-      return done(
-          life.isOver()
-              ? Content.ABSENT
-              : new Content(content.value(), content.valueBytes(), at, content.type()));
+      return done(life.isOver() ? Content.ABSENT : content.withExpiry(at));
     }
 
     private byte[] value() {
@@ -256,9 +285,15 @@ public final class Sequence {
     }
 
     private Answer done(Content after) {
-      return Math.max(before.valueBytes(), after.valueBytes()) > Limits.MAX_CHANGED_VALUE_BYTES
+      return isTooLong(before) || isTooLong(after)
           ? not(Status.TOO_LARGE)
           : new Answer(Status.DONE, before, after, now);
+    }
+
+    /** A collection's table has limits of its own. */
+    private static boolean isTooLong(Content content) {
+      return content.type() == ValueType.STRING
+          && content.valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES;
     }
 
     private Answer not(Status status) {

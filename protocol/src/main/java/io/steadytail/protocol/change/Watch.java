@@ -10,7 +10,7 @@ import java.util.List;
  * gives a key a higher version, so one that was changed and changed back is noticed.
  *
  * @param era the lowest among the read's replies
- * @param losses the {@link Stamp#loss} of two of those replies. Release 0.4.0 gives none
+ * @param losses the {@link Stamp#loss} of two of those replies
  */
 public record Watch(Version version, boolean exists, int era, List<Long> losses) {
   public Watch(Version version, boolean exists, int era) {

@@ -54,7 +54,7 @@ sealed interface Area {
         }
       }
       // Points on the map's eastern or northern edge lie past the grid.
-      places.set(rowsBelow(rows, 1L << (2 * Point.GRID_BITS)), rows.count);
+      places.set(rowsBelow(rows, 1L << (2 * Point.GRID_BITS)), rows.count());
       return places;
     }
 

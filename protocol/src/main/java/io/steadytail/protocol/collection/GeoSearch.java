@@ -32,6 +32,8 @@ final class GeoSearch {
 
   private final Run run;
   private final Rows rows;
+  private final boolean stores;
+  private boolean storesDistance;
   private From from = From.NOWHERE;
   private By by = By.NOTHING;
   private Point origin = new Point(0, 0);
@@ -47,25 +49,42 @@ final class GeoSearch {
   /** 1 for the nearest first, -1 for the farthest, and 0 for any order. */
   private int order;
 
-  private GeoSearch(Run run) {
+  private GeoSearch(Run run, boolean stores) {
     this.run = run;
+    this.stores = stores;
     this.rows = run.rows();
   }
 
   static Result run(Run run) {
-    var search = new GeoSearch(run);
+    var search = new GeoSearch(run, false);
+    return search.show(search.readAndFind());
+  }
+
+  /** Puts the matches in a table, scored by their places or distances. */
+  static void store(Run run, Table table) {
+    var search = new GeoSearch(run, true);
+    for (Match match : search.readAndFind()) {
+      double score =
+          search.storesDistance
+              ? match.meters() / search.metersPerUnit
+              : search.rows.score(match.place());
+      table.put(search.rows.name(match.place()), Scores.payloadOf(score));
+    }
+  }
+
+  private List<Match> readAndFind() {
     int next =
         switch (run.verb) {
-          case GEORADIUS, GEORADIUS_RO -> search.readRadius(search.readPoint(0));
+          case GEORADIUS, GEORADIUS_RO -> readRadius(readPoint(0));
           case GEORADIUSBYMEMBER, GEORADIUSBYMEMBER_RO ->
-              search.rows.count == 0 ? 3 : search.readRadius(search.readMember(0));
+              rows.count() == 0 ? 3 : readRadius(readMember(0));
           default -> 0;
         };
     while (next < run.count()) {
-      next = search.readOption(next);
+      next = readOption(next);
     }
-    search.check();
-    return search.show(search.find());
+    check();
+    return find();
   }
 
   /** Like the others that read words, it returns the index of the next. */
@@ -92,12 +111,19 @@ final class GeoSearch {
         throw new Objection("ERR COUNT must be > 0");
       }
       return index + 1;
+    } else if (stores && run.verb == Verb.GEOSEARCH && option.equals("storedist")) {
+      storesDistance = true;
+      return index;
     } else if (run.verb != Verb.GEOSEARCH) {
-      boolean stores =
+      boolean namesAKey =
           (option.equals("store") || option.equals("storedist"))
               && left >= 1
               && (run.verb == Verb.GEORADIUS || run.verb == Verb.GEORADIUSBYMEMBER);
-      throw stores
+      if (namesAKey && stores) {
+        storesDistance = option.equals("storedist");
+        return index + 1;
+      }
+      throw namesAKey
           ? new OverLimit(
               "ERR STORE is not supported: Steadytail has no atomic commands on several keys")
           : Objection.syntax();
@@ -136,7 +162,7 @@ final class GeoSearch {
     Point point = Geo.pointOf(run.table(), run.word(index));
     if (point != null) {
       origin = point;
-    } else if (rows.count > 0) {
+    } else if (rows.count() > 0) {
       throw new Objection("ERR member " + run.quoted(index).split("\0", -1)[0] + " does not exist");
     }
     return index + 1;
@@ -184,12 +210,17 @@ final class GeoSearch {
   }
 
   private void check() {
-    if (run.verb == Verb.GEOSEARCH && from == From.NOWHERE && by != By.POLYGON) {
+    String name = stores ? "GEOSEARCHSTORE" : "GEOSEARCH";
+    if (stores && (withDistance || withHash || withPoint)) {
       throw new Objection(
-          "ERR exactly one of FROMMEMBER or FROMLONLAT can be specified for GEOSEARCH");
+          "ERR %s is not compatible with WITHDIST, WITHHASH and WITHCOORD options"
+              .formatted(run.verb == Verb.GEOSEARCH ? name : "STORE option in GEORADIUS"));
+    } else if (run.verb == Verb.GEOSEARCH && from == From.NOWHERE && by != By.POLYGON) {
+      throw new Objection(
+          "ERR exactly one of FROMMEMBER or FROMLONLAT can be specified for " + name);
     } else if (run.verb == Verb.GEOSEARCH && by == By.NOTHING) {
       throw new Objection(
-          "ERR exactly one of BYRADIUS, BYBOX and BYPOLYGON can be specified for GEOSEARCH");
+          "ERR exactly one of BYRADIUS, BYBOX and BYPOLYGON can be specified for " + name);
     } else if (any && count == 0) {
       throw new Objection("ERR the ANY argument requires COUNT argument");
     }

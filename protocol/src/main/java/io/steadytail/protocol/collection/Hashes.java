@@ -97,9 +97,9 @@ final class Hashes {
   }
 
   static Result all(Run run) {
+    var items = Items.ofEveryRow(run);
     Rows rows = run.rows();
-    var items = new Items(run);
-    for (int place = 0; place < rows.count; place++) {
+    for (int place = 0; place < rows.count(); place++) {
       items.add(Result.of(rows.name(place)));
       items.add(Result.of(rows.payload(place)));
     }
@@ -111,9 +111,9 @@ final class Hashes {
   }
 
   static Result values(Run run) {
+    var items = Items.ofEveryRow(run);
     Rows rows = run.rows();
-    var items = new Items(run);
-    for (int place = 0; place < rows.count; place++) {
+    for (int place = 0; place < rows.count(); place++) {
       items.add(Result.of(rows.payload(place)));
     }
     return items.as(Result.Shape.LIST);

@@ -9,7 +9,7 @@ final class Items {
   /** Above the longest reply that shows each row once. */
   private static final int MAX_BYTES = Limits.MAX_VALUE_BYTES;
 
-  private static final int MAX_ITEMS = 2 * Rows.MAX_COUNT;
+  static final int MAX_ITEMS = 2 * Table.MAX_SIZE;
 
   private final List<Result> items = new ArrayList<>();
   private final Work work;
@@ -19,14 +19,26 @@ final class Items {
     work = run.work();
   }
 
+  /** For a reply that shows every row. It spares reading a collection that can't fit. */
+  static Items ofEveryRow(Run run) {
+    if (run.table().valueBytes() > MAX_BYTES || run.table().size() > MAX_ITEMS) {
+      throw tooLong();
+    }
+    return new Items(run);
+  }
+
+  private static OverLimit tooLong() {
+    return new OverLimit(
+        "ERR reply is over the limit of 4 MiB or 131,070 items; ask for fewer at once");
+  }
+
   void add(Result item) {
     int itsBytes = ResultWire.bytesOf(item);
     work.add(Work.Step.ITEM, 1);
     work.add(Work.Step.BYTE, itsBytes);
     bytes += itsBytes;
     if (bytes > MAX_BYTES || items.size() == MAX_ITEMS) {
-      throw new OverLimit(
-          "ERR reply is over the limit of 4 MiB or 131,070 items; ask for fewer at once");
+      throw tooLong();
     }
     items.add(item);
   }

@@ -9,7 +9,7 @@ public final class OverLimit extends RuntimeException {
 
   private final String error;
 
-  OverLimit(String error) {
+  public OverLimit(String error) {
     super(error, null, false, false);
     this.error = error;
   }

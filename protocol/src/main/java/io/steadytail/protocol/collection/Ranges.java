@@ -1,6 +1,7 @@
 package io.steadytail.protocol.collection;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** The commands on a range of a sorted set, by rank, by score or by name. */
 final class Ranges {
@@ -30,13 +31,19 @@ final class Ranges {
 
   static Result remove(Run run) {
     Span span = span(run, impliedBy(run.verb), 0, 1);
-    for (int place = span.from(); place < span.to(); place++) {
-      run.table().remove(span.rows().name(place));
-    }
+    // All are named first, so that their pages can be read together.
+    IntStream.range(span.from(), span.to())
+        .mapToObj(span.rows()::name)
+        .toList()
+        .forEach(run.table()::remove);
     return Result.of(span.size());
   }
 
   static Result list(Run run) {
+    return list(run, true);
+  }
+
+  static Result list(Run run, boolean mayShowScores) {
     Verb verb = run.verb;
     By by = impliedBy(verb);
     boolean reversed =
@@ -46,7 +53,7 @@ final class Ranges {
     long limit = -1;
     for (int i = 2; i < run.count(); i++) {
       String option = run.keyword(i);
-      if (option.equals("withscores")) {
+      if (mayShowScores && option.equals("withscores")) {
         withScores = true;
       } else if (option.equals("limit") && i + 2 < run.count()) {
         offset = run.integer(++i);
@@ -69,7 +76,8 @@ final class Ranges {
     }
     Span span = reversed && by != By.RANK ? span(run, by, 1, 0) : span(run, by, 0, 1);
     if (reversed && by == By.RANK) {
-      span = new Span(span.rows(), span.rows().count - span.to(), span.rows().count - span.from());
+      span =
+          new Span(span.rows(), span.rows().count() - span.to(), span.rows().count() - span.from());
     }
     return show(run, span, reversed, by == By.RANK ? 0 : offset, limit, withScores);
   }
@@ -113,8 +121,8 @@ final class Ranges {
 
   private static Bound rankBound(long rank, boolean isUpper) {
     return rows -> {
-      long place = rank < 0 ? rows.count + rank : Math.min(rank, rows.count);
-      return Math.clamp(isUpper ? place + 1 : place, 0, rows.count);
+      long place = rank < 0 ? rows.count() + rank : Math.min(rank, rows.count());
+      return Math.clamp(isUpper ? place + 1 : place, 0, rows.count());
     };
   }
 
@@ -133,7 +141,7 @@ final class Ranges {
   private static Bound nameBound(byte[] word, boolean isUpper) {
     int mark = word.length == 0 ? 0 : word[0];
     if (word.length == 1 && (mark == '-' || mark == '+')) {
-      return rows -> mark == '-' ? 0 : rows.count;
+      return rows -> mark == '-' ? 0 : rows.count();
     } else if (mark != '(' && mark != '[') {
       throw new Objection("ERR min or max not valid string range item");
     }

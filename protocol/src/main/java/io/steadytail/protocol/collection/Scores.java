@@ -3,8 +3,11 @@ package io.steadytail.protocol.collection;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.steadytail.protocol.change.Numbers;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.ByteOrder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,7 +18,29 @@ public final class Scores {
   private static final int DEGREE_PLACES = 17;
   private static final int DISTANCE_PLACES = 4;
 
+  private static final VarHandle DOUBLES =
+      MethodHandles.byteArrayViewVarHandle(double[].class, ByteOrder.BIG_ENDIAN);
+
   private Scores() {}
+
+  /** As a row of a sorted set holds it. */
+  static byte[] payloadOf(double score) {
+    byte[] payload = new byte[Double.BYTES];
+    write(payload, 0, score + 0.0); // There is only one zero.
+    return payload;
+  }
+
+  static double ofPayload(byte[] payload) {
+    return read(payload, 0);
+  }
+
+  static void write(byte[] bytes, int at, double score) {
+    DOUBLES.set(bytes, at, score);
+  }
+
+  static double read(byte[] bytes, int at) {
+    return (double) DOUBLES.get(bytes, at);
+  }
 
   /** NaN unless it is infinity by name, or a decimal number that neither overflows nor vanishes. */
   static double parse(byte[] word) {

@@ -32,7 +32,7 @@ final class Sets {
     long count = run.count() == 0 ? 1 : run.notNegative(0);
     Rows rows = run.rows();
     List<byte[]> members =
-        Members.sample(rows.count, count, run.random()).mapToObj(rows::name).toList();
+        Members.sample(rows.count(), count, run.random()).mapToObj(rows::name).toList();
     members.forEach(run.table()::remove);
     if (run.count() == 0) {
       return members.isEmpty() ? Result.NIL : Result.of(members.getFirst());

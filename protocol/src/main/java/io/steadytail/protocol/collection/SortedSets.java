@@ -77,14 +77,14 @@ final class SortedSets {
   private static boolean store(Table table, Scored member, @Nullable Double old) {
     boolean changes = old == null || old != member.score();
     if (changes) {
-      table.put(member.name(), Rows.payloadOf(member.score()));
+      table.put(member.name(), Scores.payloadOf(member.score()));
     }
     return changes;
   }
 
   static @Nullable Double scoreOf(Table table, byte[] member) {
     byte[] payload = table.get(member);
-    return payload == null ? null : Rows.scoreOf(payload);
+    return payload == null ? null : Scores.ofPayload(payload);
   }
 
   static Result score(Run run) {
@@ -110,7 +110,7 @@ final class SortedSets {
     if (place < 0) {
       return withScore ? Result.NO_LIST : Result.NIL;
     }
-    Result rank = Result.of(run.verb == Verb.ZRANK ? place : rows.count - 1 - place);
+    Result rank = Result.of(run.verb == Verb.ZRANK ? place : rows.count() - 1 - place);
     return withScore ? Result.list(rank, new Result.Score(rows.score(place))) : rank;
   }
 
@@ -121,13 +121,15 @@ final class SortedSets {
     long count = run.count() == 0 ? 1 : run.notNegative(0);
     Rows rows = run.rows();
     var items = new Items(run);
-    for (int nth = 0; nth < (int) Math.min(count, rows.count); nth++) {
-      int place = run.verb == Verb.ZPOPMIN ? nth : rows.count - 1 - nth;
+    List<byte[]> members = new ArrayList<>();
+    for (int nth = 0; nth < (int) Math.min(count, rows.count()); nth++) {
+      int place = run.verb == Verb.ZPOPMIN ? nth : rows.count() - 1 - nth;
       byte[] member = rows.name(place);
       items.add(Result.of(member));
       items.add(new Result.Score(rows.score(place)));
-      run.table().remove(member);
+      members.add(member);
     }
+    members.forEach(run.table()::remove);
     return items.as(run.count() == 0 ? Result.Shape.LIST : Result.Shape.PAIRS);
   }
 }

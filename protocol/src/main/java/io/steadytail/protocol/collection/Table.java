@@ -5,26 +5,26 @@ import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A collection that commands are changing: its stored {@link Rows}, and the edits since. Edits are
+ * A collection that commands are changing: its {@link StoredRows}, and the edits since. Edits are
  * merged in only when the bytes or the order are needed, so a round copies a large value once,
  * however many commands it has.
  */
 public final class Table {
-  public static final int MAX_SIZE = Rows.MAX_COUNT;
+  public static final int MAX_SIZE = PackedRows.MAX_COUNT;
   public static final String TOO_LARGE =
       "ERR a hash, set or sorted set holds at most 1 MiB and 65,535 members";
 
-  private static final Comparator<Edit> BY_SCORE =
-      Comparator.comparingDouble(edit -> Rows.scoreOf(edit.livePayload()));
-  private static final Comparator<Edit> BY_ARRIVAL = Comparator.comparingInt(edit -> edit.order);
+  public static final int MAX_PAGED_SIZE = 2_000_000;
+  public static final String TOO_LARGE_IN_PAGES =
+      "ERR a hash, set or sorted set holds at most 64 MiB and 2,000,000 members";
+
+  public static final String NOT_READ_WHOLE =
+      "ERR this needs the whole collection, which is over the limit of 1 MiB or 65,535 members";
 
   final Work work;
 
@@ -32,40 +32,22 @@ public final class Table {
   private final TreeMap<byte[], Edit> edits = new TreeMap<>(Arrays::compareUnsigned);
 
   /** Those of the present command, which is taken back if it leaves too much. */
-  private final List<Edit> tentative = new ArrayList<>();
+  private final List<Undo> tentative = new ArrayList<>();
 
-  private Rows rows;
+  private StoredRows stored;
   private int size;
   private long bytes;
-  private int nextOrder;
+  private int arrivals;
 
-  /** The latest state of one name. */
-  private static final class Edit {
-    final byte[] name;
-
-    /** Null if it is removed. */
-    final byte @Nullable [] payload;
-
-    /** The place of the stored row that it replaces, or -1. */
-    final int replaces;
-
-    /** Its place in the order of insertion. New names come after all stored rows. */
-    final int order;
-
-    @Nullable Edit previous;
-    int newPlace;
-
-    Edit(byte[] name, byte @Nullable [] payload, int replaces, int order) {
-      this.name = name;
-      this.payload = payload;
-      this.replaces = replaces;
-      this.order = order;
-    }
-
-    byte[] livePayload() {
-      return Objects.requireNonNull(payload);
+  private record Edit(byte[] name, byte @Nullable [] payload, int arrival)
+      implements StoredRows.Edit {
+    int payloadBytes() {
+      return payload == null ? -1 : payload.length;
     }
   }
+
+  /** An edit, the one that it replaced, and the length of the name's payload before it. */
+  private record Undo(Edit edit, @Nullable Edit previous, int oldBytes) {}
 
   public Table(ValueType type, byte @Nullable [] value) {
     this(type, value, Work.unlimited());
@@ -73,30 +55,45 @@ public final class Table {
 
   /** A null value gives an empty one. */
   public Table(ValueType type, byte @Nullable [] value, Work work) {
+    this(type, work, value == null ? PackedRows.NONE : new PackedRows(value));
+  }
+
+  public Table(PagedRows rows, Work work) {
+    this(rows.type(), work, rows);
+  }
+
+  Table(ValueType type, Work work, StoredRows stored) {
     this.type = type;
     this.work = work;
-    rows = value == null ? Rows.NONE : new Rows(value);
-    size = rows.count;
-    bytes = rows.bytes.length;
-    nextOrder = size;
+    this.stored = stored;
+    size = stored.count();
+    bytes = stored.packedBytes();
   }
 
   /** One that later commands leave as it is. It copies only the list of edits. */
   public Table copy() {
     Invariant.check(tentative.isEmpty(), "only whole commands are copied");
     work.add(Work.Step.ITEM, edits.size());
-    var copy = new Table(type, rows.bytes, work);
+    var copy = new Table(type, work, stored);
     copy.edits.putAll(edits);
     copy.size = size;
     copy.bytes = bytes;
-    copy.nextOrder = nextOrder;
+    copy.arrivals = arrivals;
     return copy;
   }
 
   /** Whether bytes from outside, as from a backup, are a value of this type. */
   public static boolean isValue(ValueType type, byte[] value) {
-    return type == ValueType.STRING
-        || (value.length <= Limits.MAX_CHANGED_VALUE_BYTES && Rows.areSound(value, type));
+    return isValueOfAnySize(type, value) && !WholeValues.needsParts(type, value);
+  }
+
+  /** The same for a file, which may also hold a collection that {@link WholeValues#needsParts}. */
+  public static boolean isValueOfAnySize(ValueType type, byte[] value) {
+    return type == ValueType.STRING || (type.isPublic() && PackedRows.areSound(value, type));
+  }
+
+  public static boolean fitsInPages(long count, long bytes) {
+    return count <= MAX_PAGED_SIZE && bytes <= Limits.MAX_PAGED_BYTES;
   }
 
   public ValueType type() {
@@ -112,7 +109,12 @@ public final class Table {
   }
 
   public byte[] value() {
-    return rows().bytes;
+    return merged().packed();
+  }
+
+  /** Its rows as they are now, or null if they are one array. */
+  public @Nullable PagedRows pages() {
+    return isPaged() ? (PagedRows) merged() : null;
   }
 
   /** Whether the present command has written anything. */
@@ -122,44 +124,48 @@ public final class Table {
 
   /** A command asks as it ends, since its later fields may make room for its earlier ones. */
   void checkBytes() {
-    if (isChanged() && bytes > Limits.MAX_CHANGED_VALUE_BYTES) {
-      throw new OverLimit(TOO_LARGE);
+    long most = isPaged() ? Limits.MAX_PAGED_BYTES : Limits.MAX_CHANGED_VALUE_BYTES;
+    if (isChanged() && (bytes > most || (stored instanceof PackedRows array && array.isWide()))) {
+      throw tooLarge();
     }
+  }
+
+  private boolean isPaged() {
+    return stored instanceof PagedRows;
+  }
+
+  private OverLimit tooLarge() {
+    return new OverLimit(isPaged() ? TOO_LARGE_IN_PAGES : TOO_LARGE);
   }
 
   /** Ends a command, and keeps what it wrote. */
   public void commit() {
-    tentative.forEach(edit -> edit.previous = null);
     tentative.clear();
   }
 
   /** Ends a command, and takes back what it wrote. */
   public void rollBack() {
-    for (Edit edit : tentative.reversed()) {
-      replace(edit, edit.previous, edit.name, edit.replaces);
+    for (Undo undo : tentative.reversed()) {
+      byte[] name = undo.edit.name;
+      recount(name, undo.edit.payloadBytes(), undo.oldBytes);
+      if (undo.previous == null) {
+        edits.remove(name);
+      } else {
+        edits.put(name, undo.previous);
+      }
     }
     tentative.clear();
   }
 
   byte @Nullable [] get(byte[] name) {
     Edit edit = edits.get(name);
-    if (edit != null) {
-      return edit.payload;
-    }
-    int place = rows.find(name);
-    return place < 0 ? null : rows.payload(place);
+    return edit == null ? stored.payloadOf(name) : edit.payload;
   }
 
   /** The length of a name's payload, or -1. */
   int payloadBytes(byte[] name) {
-    return payloadBytes(edits.get(name), rows.find(name));
-  }
-
-  private int payloadBytes(@Nullable Edit edit, int place) {
-    if (edit != null) {
-      return edit.payload == null ? -1 : edit.payload.length;
-    }
-    return place < 0 ? -1 : rows.payloadBytes(place);
+    Edit edit = edits.get(name);
+    return edit == null ? stored.payloadBytesOf(name) : edit.payloadBytes();
   }
 
   boolean has(byte[] name) {
@@ -169,8 +175,8 @@ public final class Table {
   /** Returns whether the name is new. */
   boolean put(byte[] name, byte[] payload) {
     boolean isNew = !write(name, payload);
-    if (size > MAX_SIZE) {
-      throw new OverLimit(TOO_LARGE); // No command both adds and removes.
+    if (size > (isPaged() ? MAX_PAGED_SIZE : MAX_SIZE)) {
+      throw tooLarge(); // No command both adds and removes.
     }
     return isNew;
   }
@@ -182,108 +188,43 @@ public final class Table {
 
   private boolean write(byte[] name, byte @Nullable [] payload) {
     Edit previous = edits.get(name);
-    int place = previous == null ? rows.find(name) : previous.replaces;
-    boolean existed = payloadBytes(previous, place) >= 0;
+    int oldBytes = previous == null ? stored.payloadBytesOf(name) : previous.payloadBytes();
+    boolean existed = oldBytes >= 0;
     if (existed || payload != null) {
       work.add(Work.Step.EDIT, 1);
-      int kept = previous == null ? place : previous.order;
-      var edit = new Edit(name, payload, place, existed ? kept : nextOrder++);
-      edit.previous = previous;
-      replace(previous, edit, name, place);
-      tentative.add(edit);
+      int kept = previous == null ? Edit.STAYS : previous.arrival;
+      var edit = new Edit(name, payload, existed ? kept : arrivals++);
+      edits.put(name, edit);
+      recount(name, oldBytes, edit.payloadBytes());
+      tentative.add(new Undo(edit, previous, oldBytes));
     }
     return existed;
   }
 
-  private void replace(@Nullable Edit old, @Nullable Edit next, byte[] name, int place) {
-    count(name, payloadBytes(old, place), -1);
-    count(name, payloadBytes(next, place), 1);
-    if (next == null) {
-      edits.remove(name);
-    } else {
-      edits.put(name, next);
-    }
+  private void recount(byte[] name, int oldBytes, int newBytes) {
+    count(name, oldBytes, -1);
+    count(name, newBytes, 1);
   }
 
   private void count(byte[] name, int payloadBytes, int sign) {
     if (payloadBytes >= 0) {
       size += sign;
-      bytes += (long) sign * Rows.bytesOf(name.length, payloadBytes);
+      bytes += (long) sign * PackedRows.bytesOf(name.length, payloadBytes);
     }
   }
 
   /** All rows in their order, as they are now. A command asks before it writes. */
   Rows rows() {
+    return merged().inOrder(work);
+  }
+
+  private StoredRows merged() {
     Invariant.check(tentative.isEmpty(), "only whole commands are merged");
     if (!edits.isEmpty()) {
-      work.add(Work.Step.ROW, rows.count);
-      work.add(Work.Step.BYTE, bytes);
-      rows = merged();
+      stored = stored.with(new StoredRows.Edits(type, edits.values(), size, valueBytes()), work);
       edits.clear();
-      nextOrder = size;
+      arrivals = 0;
     }
-    return rows;
-  }
-
-  private Rows merged() {
-    var dropped = new BitSet();
-    List<Edit> byName = new ArrayList<>();
-    for (Edit edit : edits.values()) {
-      if (edit.replaces >= 0) {
-        dropped.set(edit.replaces);
-      }
-      if (edit.payload != null) {
-        byName.add(edit);
-      }
-    }
-    List<Edit> inOrder = new ArrayList<>(byName);
-    inOrder.sort(type == ValueType.SORTED_SET ? BY_SCORE : BY_ARRIVAL); // Ties stay by name.
-
-    var out = new Rows.Writer(size, valueBytes());
-    int[] places = new int[rows.count];
-    int copied = 0;
-    for (Edit edit : inOrder) {
-      int before = storedRowsBefore(edit);
-      copyKept(copied, before, dropped, out, places);
-      copied = before;
-      edit.newPlace = out.add(edit.name, edit.livePayload());
-    }
-    copyKept(copied, rows.count, dropped, out, places);
-
-    int listed = 0;
-    for (Edit edit : byName) {
-      int before = rows.namesBefore(edit.name);
-      listKept(listed, before, dropped, out, places);
-      listed = before;
-      out.nextName(edit.newPlace);
-    }
-    listKept(listed, rows.count, dropped, out, places);
-    return out.finish();
-  }
-
-  private int storedRowsBefore(Edit edit) {
-    if (type != ValueType.SORTED_SET) {
-      return Math.min(edit.order, rows.count);
-    }
-    double score = Rows.scoreOf(edit.livePayload());
-    return rows.first(place -> rows.isAfter(place, score, edit.name));
-  }
-
-  private void copyKept(int from, int to, BitSet dropped, Rows.Writer out, int[] places) {
-    for (int start = dropped.nextClearBit(from); start < to; ) {
-      int gap = dropped.nextSetBit(start);
-      int end = gap < 0 ? to : Math.min(gap, to);
-      out.copy(rows, start, end, places);
-      start = dropped.nextClearBit(end);
-    }
-  }
-
-  private void listKept(int from, int to, BitSet dropped, Rows.Writer out, int[] places) {
-    for (int nth = from; nth < to; nth++) {
-      int place = rows.placeOfName(nth);
-      if (!dropped.get(place)) {
-        out.nextName(places[place]);
-      }
-    }
+    return stored;
   }
 }

@@ -1,77 +1,82 @@
 package io.steadytail.protocol.collection;
 
+import io.steadytail.core.Numbering;
 import io.steadytail.core.ValueType;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The commands on collections, by their Redis names. Each takes Redis's words after the key, and is
- * a pure function of those, a seed and the value. One travels as its place here, so new ones go
- * last.
+ * a pure function of those, a seed and the value.
+ *
+ * <p>One travels as its number, in a byte. Each feature takes numbers from its own range, so that
+ * two branches never take the same: 0 to 95 for hashes, sets and sorted sets, 96 to 127 for fields
+ * that expire, and 128 to 159 for lists.
  */
 public enum Verb {
-  HSET(ValueType.HASH, -4, Effect.SETS),
-  HMSET(ValueType.HASH, -4, Effect.SETS),
-  HSETNX(ValueType.HASH, 4, Effect.MAY_SET),
-  HINCRBY(ValueType.HASH, 4, Effect.SETS),
-  HINCRBYFLOAT(ValueType.HASH, 4, Effect.SETS),
-  HDEL(ValueType.HASH, -3, Effect.REMOVES),
-  HGETDEL(ValueType.HASH, -5, Effect.TAKES),
-  HGET(ValueType.HASH, 3, Effect.GETS),
-  HMGET(ValueType.HASH, -3, Effect.GETS),
-  HSTRLEN(ValueType.HASH, 3, Effect.COUNTS),
-  HEXISTS(ValueType.HASH, 3, Effect.COUNTS),
-  HLEN(ValueType.HASH, 2, Effect.COUNTS),
-  HGETALL(ValueType.HASH, 2, Effect.LISTS),
-  HKEYS(ValueType.HASH, 2, Effect.LISTS),
-  HVALS(ValueType.HASH, 2, Effect.LISTS),
-  HRANDFIELD(ValueType.HASH, -2, Effect.LISTS),
-  HSCAN(ValueType.HASH, -3, Effect.LISTS),
+  HSET(0, ValueType.HASH, -4, Effect.SETS),
+  HMSET(1, ValueType.HASH, -4, Effect.SETS),
+  HSETNX(2, ValueType.HASH, 4, Effect.MAY_SET),
+  HINCRBY(3, ValueType.HASH, 4, Effect.SETS),
+  HINCRBYFLOAT(4, ValueType.HASH, 4, Effect.SETS),
+  HDEL(5, ValueType.HASH, -3, Effect.REMOVES),
+  HGETDEL(6, ValueType.HASH, -5, Effect.TAKES),
+  HGET(7, ValueType.HASH, 3, Effect.GETS),
+  HMGET(8, ValueType.HASH, -3, Effect.GETS),
+  HSTRLEN(9, ValueType.HASH, 3, Effect.COUNTS),
+  HEXISTS(10, ValueType.HASH, 3, Effect.COUNTS),
+  HLEN(11, ValueType.HASH, 2, Effect.COUNTS),
+  HGETALL(12, ValueType.HASH, 2, Effect.LISTS),
+  HKEYS(13, ValueType.HASH, 2, Effect.LISTS),
+  HVALS(14, ValueType.HASH, 2, Effect.LISTS),
+  HRANDFIELD(15, ValueType.HASH, -2, Effect.LISTS),
+  HSCAN(16, ValueType.HASH, -3, Effect.LISTS),
 
-  SADD(ValueType.SET, -3, Effect.SETS),
-  SREM(ValueType.SET, -3, Effect.REMOVES),
-  SPOP(ValueType.SET, -2, Effect.TAKES),
-  SISMEMBER(ValueType.SET, 3, Effect.COUNTS),
-  SMISMEMBER(ValueType.SET, -3, Effect.GETS),
-  SCARD(ValueType.SET, 2, Effect.COUNTS),
-  SMEMBERS(ValueType.SET, 2, Effect.LISTS),
-  SRANDMEMBER(ValueType.SET, -2, Effect.LISTS),
-  SSCAN(ValueType.SET, -3, Effect.LISTS),
+  SADD(17, ValueType.SET, -3, Effect.SETS),
+  SREM(18, ValueType.SET, -3, Effect.REMOVES),
+  SPOP(19, ValueType.SET, -2, Effect.TAKES),
+  SISMEMBER(20, ValueType.SET, 3, Effect.COUNTS),
+  SMISMEMBER(21, ValueType.SET, -3, Effect.GETS),
+  SCARD(22, ValueType.SET, 2, Effect.COUNTS),
+  SMEMBERS(23, ValueType.SET, 2, Effect.LISTS),
+  SRANDMEMBER(24, ValueType.SET, -2, Effect.LISTS),
+  SSCAN(25, ValueType.SET, -3, Effect.LISTS),
 
-  ZADD(ValueType.SORTED_SET, -4, Effect.SETS),
-  ZINCRBY(ValueType.SORTED_SET, 4, Effect.SETS),
-  ZREM(ValueType.SORTED_SET, -3, Effect.REMOVES),
-  ZREMRANGEBYRANK(ValueType.SORTED_SET, 4, Effect.TRIMS),
-  ZREMRANGEBYSCORE(ValueType.SORTED_SET, 4, Effect.TRIMS),
-  ZREMRANGEBYLEX(ValueType.SORTED_SET, 4, Effect.TRIMS),
-  ZPOPMIN(ValueType.SORTED_SET, -2, Effect.TAKES),
-  ZPOPMAX(ValueType.SORTED_SET, -2, Effect.TAKES),
-  ZSCORE(ValueType.SORTED_SET, 3, Effect.COUNTS),
-  ZMSCORE(ValueType.SORTED_SET, -3, Effect.GETS),
-  ZCARD(ValueType.SORTED_SET, 2, Effect.COUNTS),
-  ZRANK(ValueType.SORTED_SET, -3, Effect.RANKS),
-  ZREVRANK(ValueType.SORTED_SET, -3, Effect.RANKS),
-  ZCOUNT(ValueType.SORTED_SET, 4, Effect.RANKS),
-  ZLEXCOUNT(ValueType.SORTED_SET, 4, Effect.RANKS),
-  ZRANGE(ValueType.SORTED_SET, -4, Effect.LISTS),
-  ZREVRANGE(ValueType.SORTED_SET, -4, Effect.LISTS),
-  ZRANGEBYSCORE(ValueType.SORTED_SET, -4, Effect.LISTS),
-  ZREVRANGEBYSCORE(ValueType.SORTED_SET, -4, Effect.LISTS),
-  ZRANGEBYLEX(ValueType.SORTED_SET, -4, Effect.LISTS),
-  ZREVRANGEBYLEX(ValueType.SORTED_SET, -4, Effect.LISTS),
-  ZRANDMEMBER(ValueType.SORTED_SET, -2, Effect.LISTS),
-  ZSCAN(ValueType.SORTED_SET, -3, Effect.LISTS),
+  ZADD(26, ValueType.SORTED_SET, -4, Effect.SETS),
+  ZINCRBY(27, ValueType.SORTED_SET, 4, Effect.SETS),
+  ZREM(28, ValueType.SORTED_SET, -3, Effect.REMOVES),
+  ZREMRANGEBYRANK(29, ValueType.SORTED_SET, 4, Effect.TRIMS),
+  ZREMRANGEBYSCORE(30, ValueType.SORTED_SET, 4, Effect.TRIMS),
+  ZREMRANGEBYLEX(31, ValueType.SORTED_SET, 4, Effect.TRIMS),
+  ZPOPMIN(32, ValueType.SORTED_SET, -2, Effect.TAKES),
+  ZPOPMAX(33, ValueType.SORTED_SET, -2, Effect.TAKES),
+  ZSCORE(34, ValueType.SORTED_SET, 3, Effect.COUNTS),
+  ZMSCORE(35, ValueType.SORTED_SET, -3, Effect.GETS),
+  ZCARD(36, ValueType.SORTED_SET, 2, Effect.COUNTS),
+  ZRANK(37, ValueType.SORTED_SET, -3, Effect.RANKS),
+  ZREVRANK(38, ValueType.SORTED_SET, -3, Effect.RANKS),
+  ZCOUNT(39, ValueType.SORTED_SET, 4, Effect.RANKS),
+  ZLEXCOUNT(40, ValueType.SORTED_SET, 4, Effect.RANKS),
+  ZRANGE(41, ValueType.SORTED_SET, -4, Effect.LISTS),
+  ZREVRANGE(42, ValueType.SORTED_SET, -4, Effect.LISTS),
+  ZRANGEBYSCORE(43, ValueType.SORTED_SET, -4, Effect.LISTS),
+  ZREVRANGEBYSCORE(44, ValueType.SORTED_SET, -4, Effect.LISTS),
+  ZRANGEBYLEX(45, ValueType.SORTED_SET, -4, Effect.LISTS),
+  ZREVRANGEBYLEX(46, ValueType.SORTED_SET, -4, Effect.LISTS),
+  ZRANDMEMBER(47, ValueType.SORTED_SET, -2, Effect.LISTS),
+  ZSCAN(48, ValueType.SORTED_SET, -3, Effect.LISTS),
 
-  GEOADD(ValueType.SORTED_SET, -5, Effect.SETS),
-  GEODIST(ValueType.SORTED_SET, -4, Effect.COUNTS),
-  GEOPOS(ValueType.SORTED_SET, -2, Effect.GETS),
-  GEOHASH(ValueType.SORTED_SET, -2, Effect.GETS),
-  GEOSEARCH(ValueType.SORTED_SET, -7, Effect.LISTS),
-  GEORADIUS(ValueType.SORTED_SET, -6, Effect.LISTS),
-  GEORADIUS_RO(ValueType.SORTED_SET, -6, Effect.LISTS),
-  GEORADIUSBYMEMBER(ValueType.SORTED_SET, -5, Effect.LISTS),
-  GEORADIUSBYMEMBER_RO(ValueType.SORTED_SET, -5, Effect.LISTS);
+  GEOADD(49, ValueType.SORTED_SET, -5, Effect.SETS),
+  GEODIST(50, ValueType.SORTED_SET, -4, Effect.COUNTS),
+  GEOPOS(51, ValueType.SORTED_SET, -2, Effect.GETS),
+  GEOHASH(52, ValueType.SORTED_SET, -2, Effect.GETS),
+  GEOSEARCH(53, ValueType.SORTED_SET, -7, Effect.LISTS),
+  GEORADIUS(54, ValueType.SORTED_SET, -6, Effect.LISTS),
+  GEORADIUS_RO(55, ValueType.SORTED_SET, -6, Effect.LISTS),
+  GEORADIUSBYMEMBER(56, ValueType.SORTED_SET, -5, Effect.LISTS),
+  GEORADIUSBYMEMBER_RO(57, ValueType.SORTED_SET, -5, Effect.LISTS);
 
   public static final String WRONG_TYPE =
       "WRONGTYPE Operation against a key holding the wrong kind of value";
@@ -99,14 +104,27 @@ public enum Verb {
     TAKES
   }
 
+  private static final Numbering<Verb> NUMBERS = new Numbering<>(values(), Verb::number, 256);
+
+  private final int number;
   private final ValueType type;
   private final int arity;
   private final Effect effect;
 
-  Verb(ValueType type, int arity, Effect effect) {
+  Verb(int number, ValueType type, int arity, Effect effect) {
+    this.number = number;
     this.type = type;
     this.arity = arity;
     this.effect = effect;
+  }
+
+  /** Throws an {@link IllegalArgumentException} if there is no such verb. */
+  public static Verb ofNumber(int number) {
+    return NUMBERS.get(number);
+  }
+
+  public int number() {
+    return number;
   }
 
   public ValueType type() {
@@ -145,6 +163,31 @@ public enum Verb {
   /** Whether its work may grow with the value, and not only with its own words. */
   public boolean isHeavy() {
     return effect == Effect.RANKS || effect == Effect.TRIMS || showsRows();
+  }
+
+  /** Adds the pages that it is sure or likely to need. It asks for others as it runs. */
+  public void addPagesOf(List<byte[]> words, int pageCount, BitSet numbers) {
+    if ((this == HGETALL || this == HVALS) && pageCount <= Paging.MOST_PAGES_READ) {
+      numbers.set(0, pageCount);
+    }
+    for (int i = 0; i < words.size(); i++) {
+      if (isName(i, words.size())) {
+        numbers.set(Page.numberOf(words.get(i), pageCount));
+      }
+    }
+  }
+
+  private boolean isName(int word, int count) {
+    return switch (this) {
+      case HSET, HMSET, HSETNX, HINCRBY, HINCRBYFLOAT -> word % 2 == 0;
+      case ZADD, ZINCRBY -> (count - word) % 2 == 1;
+      case GEOADD -> (count - word) % 3 == 1;
+      case ZRANK, ZREVRANK, GEORADIUSBYMEMBER, GEORADIUSBYMEMBER_RO -> word == 0;
+      case HGETDEL -> word >= 2;
+      case GEODIST -> word < 2;
+      default ->
+          mayGrow() || effect == Effect.REMOVES || effect == Effect.GETS || effect == Effect.COUNTS;
+    };
   }
 
   /** Throws the {@link OverLimit} that {@link #attempt} would throw whatever the key holds. */
@@ -213,7 +256,7 @@ public enum Verb {
       case HKEYS -> Hashes.fields(run);
       case HVALS -> Hashes.values(run);
       case HRANDFIELD, SRANDMEMBER, ZRANDMEMBER -> Members.random(run);
-      case HSCAN, SSCAN, ZSCAN -> Members.scan(run);
+      case HSCAN, SSCAN, ZSCAN -> Scan.run(run);
       case SADD -> Sets.add(run);
       case SPOP -> Sets.pop(run);
       case SMISMEMBER -> Sets.hasEach(run);

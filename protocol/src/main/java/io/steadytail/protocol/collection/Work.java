@@ -42,7 +42,7 @@ public final class Work {
   public static final class Exhausted extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private Exhausted() {
+    Exhausted() {
       super(null, null, false, false);
     }
   }

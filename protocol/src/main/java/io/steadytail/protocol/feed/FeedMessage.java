@@ -111,14 +111,9 @@ public sealed interface FeedMessage extends LongHaul {
     public static final int MAX_CONSUMERS = 8;
     public static final Duration MAX_KEEP = Duration.ofDays(30);
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,24}");
-    private static final Pattern MIRRORS_NAME = Pattern.compile("standby-[0-9a-f]{8}");
 
     public static String nameOfMirror(UUID standby) {
       return "standby-" + standby.toString().substring(0, 8);
-    }
-
-    public static boolean isOfMirror(String name) {
-      return MIRRORS_NAME.matcher(name).matches();
     }
 
     public static String checkName(String name) {

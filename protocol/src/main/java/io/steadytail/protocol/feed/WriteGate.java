@@ -27,10 +27,6 @@ public record WriteGate(
 
   public static final WriteGate FIRST = new WriteGate(0, NO_TERM, Role.PRIMARY, NO_SOURCE, 0, 0);
 
-  /** The first gate, once a mirror has read the cluster. It admits the same, and is just above. */
-  public static final WriteGate MIRRORED =
-      new WriteGate(0, NO_TERM, Role.PRIMARY, new UUID(0, 1), 0, 0);
-
   private static final int MOST_CHANGES_PER_CLAIM = 2;
 
   private static final long CLAIM_SPAN = 1L << 28;
@@ -91,11 +87,12 @@ public record WriteGate(
   }
 
   /**
-   * What to go on with, if a loss may have taken a later gate. A primary that has had a mirror or
-   * another role may have missed a switch. It is closed, by a gate that any real change outranks.
+   * What to go on with after a loss that may have taken a later gate. No disk can show that another
+   * cluster has not become the primary since, so it admits no application until an operator opens
+   * it. Any real change outranks it.
    */
-  public WriteGate inDoubt() {
-    return role == Role.PRIMARY && !equals(FIRST) ? closed() : this;
+  public WriteGate afterLoss() {
+    return role == Role.PRIMARY ? closed() : this;
   }
 
   private WriteGate closedIn(long next) {

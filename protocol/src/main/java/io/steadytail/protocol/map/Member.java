@@ -93,6 +93,15 @@ public record Member(
     return withTraits(new MemberTraits(traits.fields().toBuilder().setNewZone(isNew).build()));
   }
 
+  /** Whether it is about to be removed, so that no replica takes a fence on its word (R13). */
+  public boolean isBarred() {
+    return traits.fields().getBarred();
+  }
+
+  public Member withBar(boolean isBarred) {
+    return withTraits(new MemberTraits(traits.fields().toBuilder().setBarred(isBarred).build()));
+  }
+
   public Member withId(int newId) {
     return new Member(newId, name, zone, host, port, shards, status, traits);
   }

@@ -9,6 +9,8 @@ package io.steadytail.protocol.quorum;
  * @param warmth the share of its usual reads that it wants, out of {@link #WARM}
  * @param shortOfDisk whether its disk stalls again and again, on reads or syncs
  * @param keepsUp whether the request surely found no queue in its sockets
+ * @param places how many steps each client may have in progress, beyond as many as this shard has
+ *     just finished for it
  */
 public record Load(
     int loopMicros,
@@ -16,7 +18,13 @@ public record Load(
     int warmth,
     boolean dropsHedges,
     boolean shortOfDisk,
-    boolean keepsUp) {
+    boolean keepsUp,
+    int places) {
   public static final int WARM = 255;
-  public static final Load NONE = new Load(0, 0, WARM, false, false, false);
+
+  /** For a shard that has not said, as one of release 0.5.0 never does. */
+  public static final int USUAL_PLACES = 64;
+
+  /** For one that has not been heard lately. */
+  public static final Load NONE = new Load(0, 0, WARM, false, false, true, USUAL_PLACES);
 }

@@ -1,6 +1,7 @@
 package io.steadytail.protocol.quorum;
 
 import io.steadytail.core.Spell;
+import io.steadytail.protocol.net.Link;
 
 /** Works out one shard's {@link Load} from the requests of all its clients. */
 public final class LoadMeter {
@@ -22,6 +23,7 @@ public final class LoadMeter {
   private static final long SETBACK_NANOS = 50 * MILLI;
 
   private final Peak reads = new Peak();
+  private final Places places;
   private final Spell stalls = new Spell(LEAST_SPELL_NANOS, SPELL_MEMORY_NANOS);
 
   /**
@@ -36,6 +38,7 @@ public final class LoadMeter {
   private long setBackNanos;
 
   public LoadMeter(long now) {
+    places = new Places(now);
     warmAtNanos = now;
     setBackNanos = now;
   }
@@ -49,7 +52,13 @@ public final class LoadMeter {
         (int) (Load.WARM * progress * progress),
         dropsHedges,
         stalls.hasLasted(now),
-        keepsUp);
+        keepsUp,
+        places.ofEach());
+  }
+
+  /** Counts a client among those that share the shard's {@link Load#places}. */
+  public void askedBy(Link client, long now) {
+    places.askedBy(client, now);
   }
 
   /** The longest recent wait for a value, or how long the disk has given none if that is longer. */
@@ -81,14 +90,9 @@ public final class LoadMeter {
     }
   }
 
-  /** A process that has just begun to vote has cold code and an empty cache. */
+  /** A process that has just begun to vote has an empty cache. */
   public void warmUp(long now) {
     warmAtNanos = now + WARM_UP_NANOS;
-  }
-
-  /** Keeps a process whose code is still cold to a quarter of its reads, which warm it. */
-  public void stayCool(long now) {
-    warmAtNanos = now + Math.max(warmAtNanos - now, WARM_UP_NANOS / 2);
   }
 
   /**

@@ -5,6 +5,8 @@ import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.ChangeWire;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Message;
@@ -29,14 +31,15 @@ import io.steadytail.protocol.quorum.Request.Settle;
 import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.protocol.quorum.Request.Write;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of {@link Request} and {@link Reply}: big-endian fields, with flags in one byte.
  *
- * <p>A link below {@link ClusterVersion#REVISED_RULES} carries no {@link Stamp#loss}. Whatever else
- * an older link can't carry is declined as {@link Reason#TOO_OLD}. A constant travels as its place
- * in its enum, so new ones go last. Whatever is unknown is refused.
+ * <p>Whatever an older link can't carry is declined as {@link Reason#TOO_OLD}. A constant travels
+ * as its place in its enum, so new ones go last. Whatever is unknown is refused.
  */
 public final class QuorumCodec implements Codec {
   private static final int READ = 1;
@@ -48,6 +51,8 @@ public final class QuorumCodec implements Codec {
   private static final int RESERVE = 7;
   private static final int CONFIRM = 8;
   private static final int RELEASE = 9;
+  private static final int READ_PART = 14;
+  private static final int STAGE = 15;
   private static final int HELD = 16;
   private static final int STORED = 17;
   private static final int KEYS = 18;
@@ -55,9 +60,11 @@ public final class QuorumCodec implements Codec {
   private static final int CHANGED = 20;
   private static final int RESERVED = 21;
   private static final int PENDING = 22;
+  private static final int PART = 30;
 
   // A read's want and flags share one byte.
-  private static final int WANT_MASK = 0x1f;
+  private static final int WANT_MASK = 0x0f;
+  private static final int HAS_QUERY = 0x10;
   private static final int HAS_WRITER = 0x20;
   private static final int HEDGE = 0x40;
   private static final int BACKGROUND = 0x80;
@@ -76,13 +83,12 @@ public final class QuorumCodec implements Codec {
   // And a listed key's state and type.
   private static final int STATE_BITS = 4;
 
-  private static final ValueType[] TYPES = ValueType.values();
   private static final Want[] WANTS = Want.values();
   private static final Pending.Stage[] STAGES = Pending.Stage.values();
   private static final Listed.State[] STATES = Listed.State.values();
   private static final Reason[] REASONS = Reason.values();
 
-  private final boolean carriesLosses;
+  private final int linkVersion;
 
   /** With the layout that every release reads. */
   public QuorumCodec() {
@@ -90,7 +96,7 @@ public final class QuorumCodec implements Codec {
   }
 
   private QuorumCodec(int linkVersion) {
-    carriesLosses = linkVersion >= ClusterVersion.REVISED_RULES;
+    this.linkVersion = linkVersion;
   }
 
   @Override
@@ -105,13 +111,17 @@ public final class QuorumCodec implements Codec {
 
   @Override
   public boolean decodes(int type) {
-    return (type >= READ && type <= RELEASE) || (type >= HELD && type <= PENDING);
+    return (type >= READ && type <= RELEASE)
+        || (type >= READ_PART && type <= PENDING)
+        || type == PART;
   }
 
   @Override
   public void encode(Message message, ByteBuf out) {
     switch (message) {
       case Read read -> writeRead(out.writeByte(READ), read);
+      case Held held when held.type().isPaged() && linkVersion < ClusterVersion.RELEASE_0_6 ->
+          encode(new Declined(held.id(), Reason.TOO_OLD), out);
       case Held held -> writeHeld(out.writeByte(HELD), held, null);
       case LentValue lent -> writeHeld(out.writeByte(HELD), lent.vote(), lent.value());
       case Write write -> {
@@ -158,7 +168,23 @@ public final class QuorumCodec implements Codec {
         writeMark(out, keys.next());
       }
       case Declined declined ->
-          out.writeByte(DECLINED).writeLong(declined.id()).writeByte(declined.reason().ordinal());
+          out.writeByte(DECLINED)
+              .writeLong(declined.id())
+              .writeByte(onThisLink(declined.reason()).ordinal());
+      case Request.ReadPart read -> {
+        Wire.writeKey(out.writeByte(READ_PART).writeLong(read.id()), read.key());
+        Wire.writeKey(out, read.cursor());
+        out.writeBoolean(read.background());
+      }
+      case Request.Stage stage -> {
+        Wire.writeKey(out.writeByte(STAGE).writeLong(stage.id()), stage.key());
+        Wire.writeValue(out.writeLong(stage.name()).writeByte(stage.type().number()), stage.part());
+        out.writeBoolean(stage.background());
+      }
+      case Reply.Part part -> {
+        Wire.writeItem(out.writeByte(PART).writeLong(part.id()), part.item());
+        Wire.writeKey(out, part.next());
+      }
       case Latency latency -> out.writeByte(LATENCY).writeInt(latency.micros());
       default -> throw new IllegalArgumentException("not a quorum message: " + message.getClass());
     }
@@ -195,19 +221,36 @@ public final class QuorumCodec implements Codec {
               readStamp(in),
               Wire.readList(in, QuorumCodec::readListed),
               readMark(in));
+      case READ_PART ->
+          new Request.ReadPart(in.readLong(), Wire.readKey(in), Wire.readKey(in), in.readBoolean());
+      case STAGE ->
+          new Request.Stage(
+              in.readLong(),
+              Wire.readKey(in),
+              in.readLong(),
+              ValueType.ofNumber(in.readUnsignedByte()),
+              Objects.requireNonNullElse(Wire.readValue(in), new byte[0]),
+              in.readBoolean());
+      case PART -> new Reply.Part(in.readLong(), Wire.readItem(in), Wire.readKey(in));
       case DECLINED -> readDeclined(in);
       default -> throw new IllegalArgumentException("unknown message type " + type);
     };
   }
 
-  private static void writeRead(ByteBuf out, Read read) {
+  private void writeRead(ByteBuf out, Read read) {
     Wire.writeKey(out.writeLong(read.id()), read.key());
     int flags = (read.hedge() ? HEDGE : 0) | (read.background() ? BACKGROUND : 0);
     boolean hasWriter = read.writer() != Read.NO_WRITER;
+    // An older replica has no pages, and gives the value.
+    boolean hasQuery = !read.query().isEmpty() && linkVersion >= ClusterVersion.RELEASE_0_6;
+    flags |= hasQuery ? HAS_QUERY : 0;
     out.writeByte(read.want().ordinal() | flags | (hasWriter ? HAS_WRITER : 0));
     out.writeInt(read.budgetMicros()).writeInt(read.diskMicros());
     if (hasWriter) {
       out.writeLong(read.writer());
+    }
+    if (hasQuery) {
+      ChangeWire.writeCommands(out, read.query());
     }
   }
 
@@ -224,7 +267,16 @@ public final class QuorumCodec implements Codec {
         (flags & BACKGROUND) != 0,
         notNegative(in.readInt(), "budget"),
         notNegative(in.readInt(), "wait for the disk"),
-        (flags & HAS_WRITER) != 0 ? in.readLong() : Read.NO_WRITER);
+        (flags & HAS_WRITER) != 0 ? in.readLong() : Read.NO_WRITER,
+        (flags & HAS_QUERY) != 0 ? readQuery(in) : List.of());
+  }
+
+  private static List<Command> readQuery(ByteBuf in) {
+    List<Command> commands = ChangeWire.readCommands(in);
+    if (!Commands.areQuery(commands)) {
+      throw new IllegalArgumentException("a read can't take these commands");
+    }
+    return commands;
   }
 
   private void writeChange(ByteBuf out, Change change) {
@@ -232,10 +284,10 @@ public final class QuorumCodec implements Codec {
     out.writeLong(change.coordinator()).writeLong(change.number());
     Wire.writeVersion(out, change.mark());
     out.writeInt(change.era());
-    if (carriesLosses) {
+    if (linkVersion >= ClusterVersion.RELEASE_0_6) {
       ChangeWire.writeCommands(out, change.commands());
     } else {
-      ChangeWire.writeWithoutLosses(out, change.commands());
+      ChangeWire.writeCommandsAtVersion4(out, change.commands());
     }
     out.writeInt(change.budgetMicros());
   }
@@ -281,7 +333,7 @@ public final class QuorumCodec implements Codec {
   private void writeHeld(ByteBuf out, Held held, @Nullable ByteBuffer lent) {
     Load load = held.load();
     boolean hasReserved = !held.reserved().equals(Version.ABSENT);
-    boolean hasLoss = carriesLosses && held.stamp().loss() != Stamp.NO_LOSS;
+    boolean hasLoss = held.stamp().loss() != Stamp.NO_LOSS;
     out.writeLong(held.id())
         .writeByte(
             flagOf(held.role())
@@ -307,9 +359,12 @@ public final class QuorumCodec implements Codec {
     }
     out.writeLong(held.time().millis()).writeBoolean(held.time().settled());
     out.writeInt(load.loopMicros()).writeInt(load.diskMicros()).writeByte(load.warmth());
+    if (linkVersion >= ClusterVersion.RELEASE_0_6) {
+      out.writeShort(load.places());
+    }
   }
 
-  private static Held readHeld(ByteBuf in) {
+  private Held readHeld(ByteBuf in) {
     long id = in.readLong();
     int flags = in.readUnsignedByte();
     Stamp stamp = readStamp(in);
@@ -336,7 +391,8 @@ public final class QuorumCodec implements Codec {
             in.readUnsignedByte(),
             (flags & DROPS_HEDGES) != 0,
             (flags & SHORT_OF_DISK) != 0,
-            (flags & KEEPS_UP) != 0),
+            (flags & KEEPS_UP) != 0,
+            linkVersion >= ClusterVersion.RELEASE_0_6 ? in.readUnsignedShort() : Load.USUAL_PLACES),
         ValueType.of(packed));
   }
 
@@ -359,6 +415,11 @@ public final class QuorumCodec implements Codec {
     };
   }
 
+  private Reason onThisLink(Reason reason) {
+    boolean isUnknown = reason == Reason.RELEASED && linkVersion < ClusterVersion.RELEASE_0_6;
+    return isUnknown ? Reason.ABSTAINS : reason;
+  }
+
   private static Declined readDeclined(ByteBuf in) {
     return new Declined(in.readLong(), REASONS[in.readUnsignedByte()]);
   }
@@ -374,7 +435,7 @@ public final class QuorumCodec implements Codec {
   private static void writeListed(ByteBuf out, Listed listed) {
     Wire.writeKey(out, listed.key());
     Wire.writeVersion(out.writeLong(listed.place()), listed.version());
-    out.writeByte(listed.state().ordinal() | listed.type().ordinal() << STATE_BITS);
+    out.writeByte(listed.state().ordinal() | listed.type().number() << STATE_BITS);
   }
 
   private static Listed readListed(ByteBuf in) {
@@ -383,7 +444,11 @@ public final class QuorumCodec implements Codec {
     Version version = Wire.readVersion(in);
     int both = in.readUnsignedByte();
     return new Listed(
-        key, place, version, STATES[both & ((1 << STATE_BITS) - 1)], TYPES[both >>> STATE_BITS]);
+        key,
+        place,
+        version,
+        STATES[both & ((1 << STATE_BITS) - 1)],
+        ValueType.ofNumber(both >>> STATE_BITS));
   }
 
   private static void writeMark(ByteBuf out, ScanMark mark) {

@@ -171,6 +171,21 @@ public sealed interface Reply extends Message {
     }
   }
 
+  /**
+   * @param item the replica's present version, whose value is a patch with some of its pages
+   * @param next the cursor of the next part, or empty if the client now has all of that version
+   */
+  record Part(long id, Item item, byte[] next) implements Reply {
+    public boolean isLast() {
+      return next.length == 0;
+    }
+
+    @Override
+    public boolean needsStream() {
+      return true;
+    }
+  }
+
   /** No vote. A declined {@link Request.Write} may have been stored all the same. */
   record Declined(long id, Reason reason) implements Reply {}
 
@@ -201,6 +216,11 @@ public sealed interface Reply extends Message {
     /** The command is off until the cluster version rises. */
     NOT_UPGRADED,
     /** The partition's gate does not admit this writer (R16). */
-    READ_ONLY
+    READ_ONLY,
+    /**
+     * The change was confirmed here, but no entry can apply this copy of it. Links below version 5
+     * carry {@link #ABSTAINS} in its place.
+     */
+    RELEASED
   }
 }

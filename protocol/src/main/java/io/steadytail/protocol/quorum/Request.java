@@ -1,6 +1,7 @@
 package io.steadytail.protocol.quorum;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.net.Bulky;
@@ -32,6 +33,7 @@ public sealed interface Request extends Message {
    *     take less than this
    * @param writer for a plain write's first step, or else {@link #NO_WRITER}. The replica reserves
    *     the key's next version for it, if it has room
+   * @param query commands that only look. If the value is in pages, their answers come in its place
    */
   record Read(
       long id,
@@ -41,11 +43,24 @@ public sealed interface Request extends Message {
       boolean background,
       int budgetMicros,
       int diskMicros,
-      long writer)
+      long writer,
+      List<Command> query)
       implements Request {
     public static final int CACHE_ONLY = 0;
     public static final int ANY_WAIT = Integer.MAX_VALUE;
     public static final long NO_WRITER = 0;
+
+    public Read(
+        long id,
+        byte[] key,
+        Want want,
+        boolean hedge,
+        boolean background,
+        int budgetMicros,
+        int diskMicros,
+        long writer) {
+      this(id, key, want, hedge, background, budgetMicros, diskMicros, writer, List.of());
+    }
 
     public Read(
         long id,
@@ -61,6 +76,12 @@ public sealed interface Request extends Message {
     public Read(
         long id, byte[] key, Want want, boolean hedge, boolean background, int budgetMicros) {
       this(id, key, want, hedge, background, budgetMicros, ANY_WAIT);
+    }
+
+    public Read with(List<Command> commands) {
+      return commands.isEmpty()
+          ? this
+          : new Read(id, key, want, hedge, background, budgetMicros, diskMicros, writer, commands);
     }
   }
 
@@ -131,8 +152,18 @@ public sealed interface Request extends Message {
     /** The era of a request that no read went before. A round gives it its mark (C12). */
     public static final int UNREAD = -1;
 
+    /**
+     * Sent unread, these ask whether the mark is the key's last word (C16). The answer is {@link
+     * Reply.Changed} if so. A proposer that can't tell sends it back, as release 0.5.0 always does.
+     */
+    public static final List<Command> DOUBT_CHECK = List.of(new Command.Look(false));
+
     public boolean isUnread() {
       return era == UNREAD;
+    }
+
+    public boolean isDoubtCheck() {
+      return isUnread() && commands.equals(DOUBT_CHECK);
     }
 
     public Change withMark(Version version, int itsEra) {
@@ -172,6 +203,35 @@ public sealed interface Request extends Message {
    */
   record Scan(long id, int partition, ScanMark from, int limit, boolean toDelete)
       implements Request {}
+
+  /**
+   * Asks for the next part of a collection that no message can hold. Answered by {@link
+   * Reply.Part}.
+   *
+   * @param cursor {@link #FIRST}, or what the same replica's last part gave
+   */
+  record ReadPart(long id, byte[] key, byte[] cursor, boolean background) implements Request {
+    public static final byte[] FIRST = {};
+
+    @Override
+    public boolean needsStream() {
+      return true;
+    }
+  }
+
+  /**
+   * Brings some pages of such a collection, in order. They change nothing until a {@link Write}
+   * names them. Answered by {@link Reply.Stored}.
+   *
+   * @param name of the upload, which is the writer in the base of that write's patch
+   */
+  record Stage(long id, byte[] key, long name, ValueType type, byte[] part, boolean background)
+      implements Request {
+    @Override
+    public boolean needsStream() {
+      return true;
+    }
+  }
 
   /** A high percentile of what the coordinator lately waited for this shard. Not answered. */
   record Latency(int micros) implements Request {}

@@ -26,7 +26,7 @@ class GeoSearchTest {
               random.nextDouble(-85, 85));
       var table = new Table(ValueType.SORTED_SET, null);
       for (int i = 0; i < 300; i++) {
-        table.put(bytes(i), Rows.payloadOf(near(middle, spread, random).score()));
+        table.put(bytes(i), Scores.payloadOf(near(middle, spread, random).score()));
       }
       table.commit();
       Rows rows = table.rows();
@@ -50,7 +50,7 @@ class GeoSearchTest {
       assertThat(((Result.Many) Verb.GEOSEARCH.run(words, 0, table)).items())
           .extracting(item -> rows.find(((Result.Bytes) item).value()))
           .isEqualTo(
-              IntStream.range(0, rows.count)
+              IntStream.range(0, rows.count())
                   .boxed()
                   .filter(place -> meters.applyAsDouble(place) <= radius)
                   .sorted(Comparator.comparingDouble(meters))
@@ -73,7 +73,7 @@ class GeoSearchTest {
     var random = new Random(1);
     var table = new Table(ValueType.SORTED_SET, null);
     for (int i = 0; i < 4000; i++) {
-      table.put(bytes(i), Rows.payloadOf(near(new Point(0, 0), 0.5, random).score()));
+      table.put(bytes(i), Scores.payloadOf(near(new Point(0, 0), 0.5, random).score()));
     }
     table.commit();
     return table;

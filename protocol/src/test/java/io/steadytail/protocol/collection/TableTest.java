@@ -37,7 +37,7 @@ class TableTest {
         if (random.nextInt(3) == 0) {
           assertThat(table.remove(bytes(name))).isEqualTo(next.remove(name) != null);
         } else {
-          assertThat(table.put(bytes(name), Rows.payloadOf(score)))
+          assertThat(table.put(bytes(name), Scores.payloadOf(score)))
               .isEqualTo(next.put(name, score) == null);
         }
       }
@@ -143,7 +143,7 @@ class TableTest {
   }
 
   private static List<Map.Entry<String, Double>> entriesOf(Rows rows) {
-    return IntStream.range(0, rows.count)
+    return IntStream.range(0, rows.count())
         .mapToObj(place -> Map.entry(new String(rows.name(place), UTF_8), rows.score(place)))
         .toList();
   }

@@ -21,17 +21,6 @@ class LoadMeterTest {
     assertThat(load.diskMicros()).isLessThan(2_000);
   }
 
-  @Test
-  void coldCodeKeepsAShardToAQuarterOfItsReads() {
-    var meter = new LoadMeter(0);
-    meter.warmUp(0);
-    meter.stayCool(0);
-    assertThat(meter.load(0, false, false, 0).warmth()).isZero();
-    meter.stayCool(20_000 * MILLI);
-    assertThat(meter.load(0, false, false, 20_000 * MILLI).warmth()).isEqualTo(Load.WARM / 4);
-    assertThat(meter.load(0, false, false, 24_000 * MILLI).warmth()).isEqualTo(Load.WARM);
-  }
-
   private static Load afterReadsOf15Millis(int loopMicros) {
     var meter = new LoadMeter(0);
     Load load = meter.load(loopMicros, false, false, 0);

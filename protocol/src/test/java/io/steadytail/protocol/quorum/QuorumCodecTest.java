@@ -43,7 +43,7 @@ class QuorumCodecTest {
   private final QuorumCodec codec = new QuorumCodec().forLinkVersion(ClusterVersion.NEWEST);
 
   static List<Message> messages() {
-    var load = new Load(16, 17, 200, true, true, true);
+    var load = new Load(16, 17, 200, true, true, true, 256);
     var held =
         new Reply.Held(
             6,
@@ -134,20 +134,43 @@ class QuorumCodecTest {
   }
 
   private static Message changeUnder(Watch watch) {
-    List<Command> commands = List.of(new Command.IfUnchanged(watch, 1), new Command.Add(1));
+    return changeOf(List.of(new Command.IfUnchanged(watch, 1), new Command.Add(1)));
+  }
+
+  private static Message changeOf(List<Command> commands) {
     return new Request.Change(1, KEY, -2, 3, VERSION, 4, commands, 5);
   }
 
   @Test
-  void anOlderLinkCarriesNoLosses() {
-    ByteBuf out = Unpooled.buffer();
-    QuorumCodec older = codec.forLinkVersion(ClusterVersion.FEED);
-    older.encode(heldUnder(STAMP.withLoss(-9)), out);
-    older.encode(changeUnder(new Watch(VERSION, true, 3, List.of(-9L, 0L))), out);
-    assertThat(out)
-        .isEqualTo(
-            Unpooled.wrappedBuffer(
-                encode(heldUnder(STAMP)), encode(changeUnder(new Watch(VERSION, true, 3)))));
+  void aShardsPlacesDoNotTravelOnALinkOfVersion4() {
+    var load = new Load(1, 2, 3, false, false, true, 85);
+    var held =
+        new Reply.Held(1, STAMP, VERSION, 0, -1, null, false, 0, VERSION, Time.UNKNOWN, load);
+    QuorumCodec older = codec.forLinkVersion(ClusterVersion.REVISED_RULES);
+    ByteBuf bytes = Unpooled.buffer();
+    older.encode(held, bytes);
+
+    assertThat(bytes.readableBytes()).isEqualTo(encode(held).length - Short.BYTES);
+    assertThat(((Reply.Held) older.decode(bytes.readUnsignedByte(), bytes)).load())
+        .isEqualTo(new Load(1, 2, 3, false, false, true, Load.USUAL_PLACES));
+  }
+
+  @Test
+  void aChainTravelsAsAnIdleWatchOnlyOnALinkOfVersion4() {
+    List<Command> commands = List.of(new Command.AllOrNothing(1), new Command.Add(1));
+    Message chain = changeOf(commands);
+    Command idle = new Command.IfUnchanged(new Watch(Version.ABSENT, true, 1), 0);
+    byte[] released = encode(changeOf(List.of(idle, new Command.Add(1))));
+    ByteBuf older = Unpooled.buffer();
+    codec.forLinkVersion(ClusterVersion.REVISED_RULES).encode(chain, older);
+
+    assertThat(older).isEqualTo(Unpooled.wrappedBuffer(released));
+    assertThat(encode(chain)).hasSizeLessThan(released.length);
+    for (ByteBuf in : List.of(older, Unpooled.wrappedBuffer(encode(chain)))) {
+      assertThat(codec.decode(in.readUnsignedByte(), in))
+          .usingRecursiveComparison()
+          .isEqualTo(chain);
+    }
   }
 
   @ParameterizedTest
@@ -233,7 +256,7 @@ class QuorumCodecTest {
     assertThat(names(Reply.Reason.values()))
         .startsWith(
             "NOT_VOTER CATCHING_UP ABSTAINS BUSY DISK_FULL INDEX_FULL OLD_ERA BAD_VERSION FORBIDDEN"
-                + " UNRESERVED TOO_OLD NOT_UPGRADED READ_ONLY");
+                + " UNRESERVED TOO_OLD NOT_UPGRADED READ_ONLY RELEASED");
     assertThat(names(Reply.Pending.Stage.values())).startsWith("QUEUED WORKING ASKING");
     assertThat(names(Reply.Listed.State.values())).startsWith("GONE LIVE UNSURE");
     assertThat(names(Request.Want.values())).startsWith("VERSION VALUE TO_WRITE TO_DELETE");

@@ -13,6 +13,7 @@ import io.steadytail.protocol.change.Command.When;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Life;
 import io.steadytail.protocol.change.Numbers;
+import io.steadytail.redis.command.Command.Keys;
 import io.steadytail.redis.pipeline.Atom;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.ChangeCall;
@@ -27,6 +28,25 @@ final class ChangeCommands {
 
   private ChangeCommands() {}
 
+  static void register(Registry table) {
+    table.write("setnx", 3, Keys.FIRST, ChangeCommands::setIfAbsent);
+    table.write("getset", 3, Keys.FIRST, ChangeCommands::getAndSet);
+    table.write("getdel", 2, Keys.FIRST, ChangeCommands::getAndDelete);
+    table.write("getex", -2, Keys.FIRST, ChangeCommands::getAndExpire);
+    table.write("delifeq", 3, Keys.FIRST, ChangeCommands::deleteIfEqual);
+    table.write("expire", -3, Keys.FIRST, words -> expire(words, "ex"));
+    table.write("pexpire", -3, Keys.FIRST, words -> expire(words, "px"));
+    table.write("expireat", -3, Keys.FIRST, words -> expire(words, "exat"));
+    table.write("pexpireat", -3, Keys.FIRST, words -> expire(words, "pxat"));
+    table.write("persist", 2, Keys.FIRST, ChangeCommands::persist);
+    table.write("incr", 2, Keys.FIRST, words -> add(words, 1));
+    table.write("decr", 2, Keys.FIRST, words -> add(words, -1));
+    table.write("incrby", 3, Keys.FIRST, words -> add(words, words.integer(2)));
+    table.write("decrby", 3, Keys.FIRST, ChangeCommands::subtract);
+    table.write("incrbyfloat", 3, Keys.FIRST, ChangeCommands::addDecimal);
+    table.write("append", 3, Keys.FIRST, ChangeCommands::append);
+  }
+
   static Call put(Arguments words, Put put) {
     return call(
         words,
@@ -37,24 +57,24 @@ final class ChangeCommands {
                 : answer -> answer.isDone() ? Resp.OK : Resp.NIL));
   }
 
-  static Call setIfAbsent(Arguments words) {
+  private static Call setIfAbsent(Arguments words) {
     var put = new Put(words.bytes(2), Life.ENDLESS, When.ABSENT, null, false);
     return call(words, Atom.counting(put, ChangeCommands::count));
   }
 
-  static Call getAndSet(Arguments words) {
+  private static Call getAndSet(Arguments words) {
     return put(words, new Put(words.bytes(2), Life.ENDLESS, When.ALWAYS, null, true));
   }
 
-  static Call getAndDelete(Arguments words) {
+  private static Call getAndDelete(Arguments words) {
     return call(words, new Atom(new Delete(null, true), ChangeCommands::oldValue));
   }
 
-  static Call deleteIfEqual(Arguments words) {
+  private static Call deleteIfEqual(Arguments words) {
     return call(words, Atom.counting(new Delete(words.bytes(2), false), ChangeCommands::count));
   }
 
-  static Call getAndExpire(Arguments words) {
+  private static Call getAndExpire(Arguments words) {
     if (words.count() == 2) {
       return ReadCommands.get(words);
     }
@@ -83,13 +103,13 @@ final class ChangeCommands {
     return call(words, new Atom(expire, ChangeCommands::oldValue));
   }
 
-  static Call persist(Arguments words) {
+  private static Call persist(Arguments words) {
     var expire = new Expire(Life.ENDLESS, Expire.IF_EXPIRING, false);
     return call(words, Atom.counting(expire, ChangeCommands::count));
   }
 
   /** Unlike {@code SET}, it takes a time of zero or less, which removes the key. */
-  static Call expire(Arguments words, String unit) {
+  private static Call expire(Arguments words, String unit) {
     int conditions = conditionsOf(words);
     Life life = Expiry.lifeOf(WriteCommands.anyExpiryOf(words, unit, 2));
     return call(words, Atom.counting(new Expire(life, conditions, false), ChangeCommands::count));
@@ -115,18 +135,18 @@ final class ChangeCommands {
     return conditions;
   }
 
-  static Call add(Arguments words, long amount) {
+  private static Call add(Arguments words, long amount) {
     return call(words, Atom.counting(new Add(amount), ChangeCommands::sum));
   }
 
-  static Call subtract(Arguments words) {
+  private static Call subtract(Arguments words) {
     if (words.integer(2) == Long.MIN_VALUE) {
       throw new Rejected("ERR decrement would overflow");
     }
     return add(words, -words.integer(2));
   }
 
-  static Call addDecimal(Arguments words) {
+  private static Call addDecimal(Arguments words) {
     BigDecimal amount = Numbers.decimal(words.bytes(2));
     if (amount == null && Numbers.isInfinite(words.bytes(2))) {
       return ReadCommands.look(words, true, found -> ifString(found, infiniteSum(found)));
@@ -147,7 +167,7 @@ final class ChangeCommands {
     return Resp.error(isNumber ? "ERR increment would produce NaN or Infinity" : NOT_A_FLOAT);
   }
 
-  static Call append(Arguments words) {
+  private static Call append(Arguments words) {
     var append = new Append(words.bytes(2));
     return call(words, Atom.counting(append, answer -> answer.after().valueBytes()));
   }

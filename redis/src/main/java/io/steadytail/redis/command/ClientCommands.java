@@ -1,11 +1,15 @@
 package io.steadytail.redis.command;
 
+import static io.steadytail.protocol.net.Rights.READ;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.util.NetUtil;
 import io.steadytail.protocol.net.Rights;
+import io.steadytail.protocol.pubsub.Topic.Kind;
+import io.steadytail.redis.command.Command.Keys;
 import io.steadytail.redis.command.Instance.Client;
 import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.pubsub.Subscriptions;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.transport.ClientSocket;
 import java.net.InetSocketAddress;
@@ -19,13 +23,17 @@ import java.util.stream.IntStream;
 
 /** The commands that show and close the Redis connections of a whole process. */
 final class ClientCommands {
-  private static final Set<String> ABSENT_TYPES = Set.of("master", "replica", "slave", "pubsub");
+  private static final Set<String> ABSENT_TYPES = Set.of("master", "replica", "slave");
 
   private static final int MOST_WORDS = 100;
 
   private ClientCommands() {}
 
-  static Call plan(Session session, Arguments words) {
+  static void register(Registry table) {
+    table.add(new Command("client", -2, Keys.NONE, READ, ClientCommands::plan));
+  }
+
+  private static Call plan(Session session, Arguments words) {
     return switch (words.keyword(1)) {
       case "list" -> list(session, words);
       case "kill" -> kill(session, words);
@@ -68,6 +76,7 @@ final class ClientCommands {
   private static String line(Client client) {
     Session session = client.session();
     var socket = new ClientSocket(client.channel());
+    Subscriptions own = session.subscriptions();
     return String.join(
         " ",
         "id=" + session.id,
@@ -76,12 +85,15 @@ final class ClientCommands {
         "name=" + (session.name == null ? "" : new String(session.name, US_ASCII)),
         "age=" + TimeUnit.NANOSECONDS.toSeconds(socket.ageNanos()),
         "idle=" + TimeUnit.NANOSECONDS.toSeconds(socket.silentNanos()),
-        "flags=" + (session.isInTransaction() ? "x" : "N"),
-        "db=0 sub=0 psub=0",
+        "flags=" + (session.isInTransaction() ? "x" : session.isSubscribed() ? "P" : "N"),
+        "db=0",
+        "sub=" + (own == null ? 0 : own.count(Kind.CHANNEL)),
+        "psub=" + (own == null ? 0 : own.count(Kind.PATTERN)),
+        "ssub=" + (own == null ? 0 : own.count(Kind.SHARD_CHANNEL)),
         "multi=" + session.queuedCommands(),
         "qbuf=" + client.buffers().queuedBytes(),
         "qbuf-free=0 argv-mem=0 obl=0 oll=0",
-        "omem=" + client.buffers().unsentBytes(),
+        "omem=" + (client.buffers().unsentBytes() + (own == null ? 0 : own.unreadBytes())),
         "tot-mem=" + client.buffers().totalBytes(),
         "user=" + session.user.replaceAll("[^!-~]", "?"),
         "resp=" + (session.resp3 ? 3 : 2) + "\n");
@@ -132,10 +144,11 @@ final class ClientCommands {
 
   private static Predicate<Client> ofType(Arguments words, int at) {
     boolean normal = words.keyword(at).equals("normal");
-    if (!normal && !ABSENT_TYPES.contains(words.keyword(at))) {
+    boolean subscribed = words.keyword(at).equals("pubsub");
+    if (!normal && !subscribed && !ABSENT_TYPES.contains(words.keyword(at))) {
       throw new Rejected("ERR Unknown client type '" + words.quoted(at) + "'");
     }
-    return _ -> normal;
+    return client -> client.session().isSubscribed() ? subscribed : normal;
   }
 
   private static Call close(Session asker, Predicate<Client> wanted, LongFunction<Resp> format) {

@@ -22,6 +22,7 @@ record Command(String name, int arity, Keys keys, @Nullable Rights needs, Handle
   enum Keys {
     NONE(0, 0, 0),
     FIRST(1, 1, 1),
+    FIRST_TWO(1, 2, 1),
     SECOND(2, 2, 1),
     OF_SCRIPT(3, 3, 1),
     ALL(1, -1, 1),

@@ -1,5 +1,6 @@
 package io.steadytail.redis.command;
 
+import io.steadytail.redis.command.Command.Keys;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.transport.Credentials;
@@ -13,7 +14,20 @@ final class ConnectionCommands {
 
   private ConnectionCommands() {}
 
-  static Call hello(Session session, Arguments words) {
+  static void register(Registry table) {
+    table.add(new Command("hello", -1, Keys.NONE, null, ConnectionCommands::hello));
+    table.add(new Command("auth", -2, Keys.NONE, null, ConnectionCommands::auth));
+    table.anonymous("quit", -1, (session, _) -> session.quit());
+    table.add(new Command("reset", 1, Keys.NONE, null, (session, _) -> session.planReset()));
+    table.telling("ping", -1, (_, words) -> ping(words));
+    table.telling("echo", 2, (_, words) -> Resp.of(words.bytes(1)));
+    table.local("select", 2, (_, words) -> select(words));
+    table.local("readonly", 1, (session, _) -> session.setReadOnly(true));
+    table.local("readwrite", 1, (session, _) -> session.setReadOnly(false));
+    table.local("asking", 1, (_, _) -> Resp.OK);
+  }
+
+  private static Call hello(Session session, Arguments words) {
     long protocol = words.count() > 1 ? protocolOf(words) : session.resp3 ? 3 : 2;
     int auth = 0;
     int name = 0;
@@ -54,7 +68,7 @@ final class ConnectionCommands {
         Resp.of("modules"), Resp.EMPTY);
   }
 
-  static Call auth(Session session, Arguments words) {
+  private static Call auth(Session session, Arguments words) {
     if (words.count() > 3) {
       throw Rejected.syntax();
     }

@@ -1,6 +1,8 @@
 package io.steadytail.redis.command;
 
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.pipeline.WalkPace;
@@ -19,4 +21,13 @@ public record Host(
     Health health,
     MapSource maps,
     WalkPace walks,
-    Instance.Part part) {}
+    Instance.Part part) {
+  /**
+   * Until a cluster's upgrade is finished, nothing is atomic across its keys. Without a map, a
+   * client may count on that, so its request waits for one.
+   */
+  boolean hasTransactions() {
+    ClusterMap map = maps.current();
+    return map == null || map.clusterVersion() >= ClusterVersion.RELEASE_0_6;
+  }
+}

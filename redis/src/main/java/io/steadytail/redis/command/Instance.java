@@ -2,13 +2,16 @@ package io.steadytail.redis.command;
 
 import io.netty.channel.Channel;
 import io.steadytail.client.latency.Latencies;
+import io.steadytail.client.pubsub.Messenger;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.pipeline.Traffic;
+import io.steadytail.redis.pubsub.Post;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.script.ScriptCache;
+import io.steadytail.redis.script.WideScripts;
 import io.steadytail.redis.topology.ClientFinder;
 import io.steadytail.redis.topology.Topology;
 import java.util.LinkedHashSet;
@@ -29,6 +32,7 @@ public final class Instance {
 
   final long startedNanos = System.nanoTime();
   final Interpreter interpreter;
+  final WideScripts wideScripts = new WideScripts();
   final ClientFinder otherNodes;
   final ScriptCache scripts = new ScriptCache();
   private final SlowLog slowLog = new SlowLog();
@@ -68,10 +72,17 @@ public final class Instance {
     final Supplier<@Nullable Stored> stored;
     private final Loop loop;
     private final Traffic traffic = new Traffic();
+    @Nullable Post post;
 
     private Part(Loop loop, Supplier<@Nullable Stored> stored) {
       this.loop = loop;
       this.stored = stored;
+    }
+
+    /** Call it before the first connection. */
+    public Part publishingBy(Messenger messenger) {
+      post = new Post(loop, messenger);
+      return this;
     }
 
     public Traffic traffic() {

@@ -4,7 +4,9 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.core.Item;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.collection.Glob;
+import io.steadytail.protocol.collection.KeysVerb;
 import io.steadytail.protocol.quorum.Time;
+import io.steadytail.redis.command.Command.Keys;
 import io.steadytail.redis.pipeline.Atom;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
@@ -28,16 +30,36 @@ final class ReadCommands {
 
   private ReadCommands() {}
 
+  static void register(Registry table) {
+    table.read("get", 2, Keys.FIRST, ReadCommands::get);
+    table.read("mget", -2, Keys.ALL, ReadCommands::mget);
+    table.read("getrange", 4, Keys.FIRST, ReadCommands::range);
+    table.read("exists", -2, Keys.ALL, ReadCommands::exists);
+    table.read("strlen", 2, Keys.FIRST, ReadCommands::strlen);
+    table.read("type", 2, Keys.FIRST, ReadCommands::type);
+    table.read("ttl", 2, Keys.FIRST, words -> timeLeft(words, 1000));
+    table.read("pttl", 2, Keys.FIRST, words -> timeLeft(words, 1));
+    table.read("expiretime", 2, Keys.FIRST, words -> expiryTime(words, 1000));
+    table.read("pexpiretime", 2, Keys.FIRST, words -> expiryTime(words, 1));
+    table.read("memory", -2, Keys.SECOND, ReadCommands::memory);
+    table.read("scan", -2, Keys.NONE, ReadCommands::scan);
+
+    table.refuse("comparison of strings", "lcs");
+    table.refuse("SUBSTR; use GETRANGE", "substr");
+  }
+
   static Call get(Arguments words) {
     return new ReadCall(
         words.keys(), true, found -> isString(found[0]) ? valueOf(found[0]) : Atom.WRONG_TYPE);
   }
 
-  static Call mget(Arguments words) {
-    return new ReadCall(words.keys(), true, ReadCommands::valuesOf);
+  private static Call mget(Arguments words) {
+    byte[][] keys = words.keys();
+    return KeysCommands.ifPossible(
+        KeysVerb.MGET, keys, new byte[0][], new ReadCall(keys, true, ReadCommands::valuesOf));
   }
 
-  static Call range(Arguments words) {
+  private static Call range(Arguments words) {
     byte[][] key = {words.key(1)};
     long first = words.integer(2);
     long last = words.integer(3);
@@ -60,14 +82,15 @@ final class ReadCommands {
         : Arrays.copyOfRange(value, (int) from, (int) to + 1);
   }
 
-  static Call exists(Arguments words) {
-    return new ReadCall(
-        words.keys(),
-        false,
-        found -> Resp.of(Arrays.stream(found).filter(Objects::nonNull).count()));
+  private static Call exists(Arguments words) {
+    byte[][] keys = words.keys();
+    Function<@Nullable Found[], Resp> count =
+        found -> Resp.of(Arrays.stream(found).filter(Objects::nonNull).count());
+    return KeysCommands.ifPossible(
+        KeysVerb.EXISTS, keys, new byte[0][], new ReadCall(keys, false, count));
   }
 
-  static Call strlen(Arguments words) {
+  private static Call strlen(Arguments words) {
     return describe(
         words,
         Resp.of(0),
@@ -77,7 +100,7 @@ final class ReadCommands {
   /**
    * What one copy takes with its value cached: about 48 bytes of the index, and 8 for an expiry.
    */
-  static Call memory(Arguments words) {
+  private static Call memory(Arguments words) {
     if (!words.keyword(1).equals("usage")) {
       throw words.unknownSubcommand();
     }
@@ -97,7 +120,7 @@ final class ReadCommands {
     return 48L + key.length + found.valueBytes() + (found.expiresAtMillis() == Item.NEVER ? 0 : 8);
   }
 
-  static Call type(Arguments words) {
+  private static Call type(Arguments words) {
     return describe(
         words, new Resp.Status("none"), found -> new Resp.Status(found.type().redisName()));
   }
@@ -112,7 +135,7 @@ final class ReadCommands {
         .needingTime();
   }
 
-  static Call expiryTime(Arguments words, int unitMillis) {
+  private static Call expiryTime(Arguments words, int unitMillis) {
     return describeExpiry(words, found -> rounded(found.expiresAtMillis(), unitMillis));
   }
 

@@ -1,12 +1,19 @@
 package io.steadytail.redis.command;
 
+import static io.steadytail.protocol.net.Rights.READ;
+import static io.steadytail.protocol.net.Rights.WRITE;
+
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter.Job;
 import io.steadytail.protocol.net.Rights;
+import io.steadytail.redis.command.Command.Handler;
+import io.steadytail.redis.command.Command.Keys;
 import io.steadytail.redis.pipeline.Atom;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.ChangeCall;
+import io.steadytail.redis.pipeline.Joint;
+import io.steadytail.redis.pipeline.JointCall;
 import io.steadytail.redis.pipeline.ReadingScriptCall;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.script.Invocation;
@@ -26,7 +33,22 @@ final class ScriptCommands {
 
   private ScriptCommands() {}
 
-  static Call eval(Session session, Arguments words, Mode mode) {
+  static void register(Registry table) {
+    registerEval(table, "", WRITE, Mode.WRITE);
+    registerEval(table, "_ro", READ, Mode.READ);
+    table.add(new Command("script", -2, Keys.NONE, READ, ScriptCommands::script));
+
+    table.refuse("functions; use EVAL", "fcall fcall_ro function");
+  }
+
+  private static void registerEval(Registry table, String suffix, Rights needs, Mode mode) {
+    Handler bySource = (session, words) -> eval(session, words, mode);
+    Handler byDigest = (session, words) -> evalByDigest(session, words, mode);
+    table.add(new Command("eval" + suffix, -3, Keys.OF_SCRIPT, needs, bySource));
+    table.add(new Command("evalsha" + suffix, -3, Keys.OF_SCRIPT, needs, byDigest));
+  }
+
+  private static Call eval(Session session, Arguments words, Mode mode) {
     byte[] source = sourceOf(words, 1);
     Call call = plan(session, words, keyCount(words), source, mode);
     cacheOf(session)
@@ -34,11 +56,11 @@ final class ScriptCommands {
     return call;
   }
 
-  static Call evalByDigest(Session session, Arguments words, Mode mode) {
+  private static Call evalByDigest(Session session, Arguments words, Mode mode) {
     return plan(session, words, keyCount(words), find(session, words.keyword(1)), mode);
   }
 
-  static Call script(Session session, Arguments words) {
+  private static Call script(Session session, Arguments words) {
     if (words.keyword(1).equals("load")) {
       words.expectCount(3, 3);
       return load(session, sourceOf(words, 2));
@@ -47,12 +69,12 @@ final class ScriptCommands {
   }
 
   private static Call plan(Session session, Arguments words, int keys, byte[] source, Mode asked) {
-    for (int i = 1; i < keys; i++) {
-      if (!Arrays.equals(words.bytes(3), words.bytes(3 + i))) {
-        throw Unsupported.SEVERAL_KEYS.refusalOf(words);
-      }
+    List<byte[]> named = KeysCommands.keysOf(words, 3, keys);
+    boolean hasSeveral = named.stream().anyMatch(key -> !Arrays.equals(key, words.bytes(3)));
+    if (hasSeveral) {
+      KeysCommands.check(named);
     }
-    if (KnownScripts.takesRedissonsLock(source)) {
+    if (!session.host.hasTransactions() && KnownScripts.takesRedissonsLock(source)) {
       throw Rejected.unlikeRedis(
           "ERR this is Redisson's script for taking a lock, which it could not release here:"
               + " that takes several keys. If you release it in your own way, add a comment to the script");
@@ -65,15 +87,31 @@ final class ScriptCommands {
     long seed = session.host.loop().random().nextLong();
     Atom atom =
         Atom.of(new Invocation(source, keys, arguments, mode, session.resp3, seed).toCommand());
-    if (keys == 0 || mode == Mode.READ) {
-      return new ReadingScriptCall(
-          keys == 0 ? new byte[0][] : new byte[][] {words.key(3)},
-          atom,
-          session.host.part().whole().interpreter,
-          session.host.loop());
+    Instance server = session.host.part().whole();
+    if (keys == 0) {
+      return new ReadingScriptCall(new byte[0][], atom, server.interpreter, session.host.loop())
+          .publishingIf(mode == Mode.WRITE);
     }
-    Call call = ChangeCall.of(words.key(3), atom);
-    return KnownScripts.isDjangosIncrement(source) ? call.failingAsOutage() : call;
+    byte[] key = words.key(3);
+    boolean writes = mode != Mode.READ;
+    var part = new Joint.Part(hasSeveral ? named : List.of(key), atom);
+    boolean mayWiden = session.host.hasTransactions();
+    if (hasSeveral || (mayWiden && server.wideScripts.has(source))) {
+      return new JointCall(Joint.of(part, writes));
+    }
+    Call call =
+        writes
+            ? ChangeCall.of(key, atom)
+            : new ReadingScriptCall(
+                new byte[][] {key}, atom, server.interpreter, session.host.loop());
+    if (mayWiden) {
+      call.orWider(
+          () -> {
+            server.wideScripts.add(source);
+            return Joint.of(part, writes);
+          });
+    }
+    return writes && KnownScripts.isDjangosIncrement(source) ? call.failingAsOutage() : call;
   }
 
   private static int keyCount(Arguments words) {

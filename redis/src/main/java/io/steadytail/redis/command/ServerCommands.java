@@ -10,12 +10,9 @@ import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.topology.Topology;
-import io.steadytail.redis.topology.TopologySource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -41,17 +38,23 @@ final class ServerCommands {
           Map.entry("timeout", "0"));
 
   /** The subcommands of {@code CLUSTER} by which clients route their keys. */
-  private static final Set<String> ROUTING = Set.of("slots", "nodes", "shards");
-
   private ServerCommands() {}
 
-  static Resp time(Session session) {
+  static void register(Registry table) {
+    table.addTelling("info", -1, Info::plan);
+    table.telling("time", 1, (session, _) -> time(session));
+    table.local("slowlog", -2, ServerCommands::slowLog);
+    table.telling("config", -2, (_, words) -> config(words));
+    table.addTelling("cluster", -2, ServerCommands::cluster);
+  }
+
+  private static Resp time(Session session) {
     long millis = session.host.loop().wallMillis();
     return Resp.array(
         Resp.of(Long.toString(millis / 1000)), Resp.of(Long.toString(millis % 1000 * 1000)));
   }
 
-  static Resp slowLog(Session session, Arguments words) {
+  private static Resp slowLog(Session session, Arguments words) {
     SlowLog log = session.host.part().whole().slowLog();
     return switch (words.keyword(1)) {
       case "get" -> {
@@ -76,7 +79,7 @@ final class ServerCommands {
     };
   }
 
-  static Resp config(Arguments words) {
+  private static Resp config(Arguments words) {
     if (!words.keyword(1).equals("get")) {
       throw new Rejected("ERR only CONFIG GET is supported; settings live in the config file");
     }
@@ -96,11 +99,8 @@ final class ServerCommands {
     return new Resp.Pairs(pairs);
   }
 
-  static Call cluster(Session session, Arguments words) {
-    TopologySource topologies = session.host.topologies();
-    if (ROUTING.contains(words.keyword(1)) && !topologies.isSure()) {
-      return Call.inquiry(reply -> topologies.whenSure(() -> tellRoutes(session, words, reply)));
-    } else if (words.keyword(1).equals("slots")) {
+  private static Call cluster(Session session, Arguments words) {
+    if (words.keyword(1).equals("slots")) {
       return session.slots();
     } else if (!words.keyword(1).equals("info")) {
       return Call.answered(describeCluster(session, words));
@@ -108,14 +108,6 @@ final class ServerCommands {
     Topology topology = session.topology();
     return Call.deferred(
         reply -> session.host.health().ask(failed -> reply.accept(topology.info(failed))));
-  }
-
-  private static void tellRoutes(Session session, Arguments words, Consumer<Resp> reply) {
-    if (words.keyword(1).equals("slots")) {
-      session.tellSlots(reply);
-    } else {
-      reply.accept(describeCluster(session, words));
-    }
   }
 
   private static Resp describeCluster(Session session, Arguments words) {

@@ -4,8 +4,11 @@ import io.steadytail.core.Limits;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
+import io.steadytail.redis.pipeline.JointCall;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.pipeline.Traffic;
+import io.steadytail.redis.pubsub.Post;
+import io.steadytail.redis.pubsub.Subscriptions;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.topology.ClientFinder;
 import io.steadytail.redis.topology.IoredisSlots;
@@ -30,6 +33,7 @@ public final class Session {
 
   private static final Resp BUSY = Resp.error(Failures.refused("too many logins are waiting"));
 
+  private static final String NO_POST = "ERR this port has no publish and subscribe";
   private static final String ANYBODY = "default";
 
   final Host host;
@@ -46,6 +50,8 @@ public final class Session {
   private @Nullable Transaction transaction;
   private @Nullable Watching watching;
   private String identity;
+  private @Nullable Subscriptions subscriptions;
+  private Runnable onMessages = () -> {};
   private boolean readOnly;
   private boolean ended;
 
@@ -142,6 +148,10 @@ public final class Session {
       }
       throw Rejected.wrongCount(keyword);
     }
+    Call instead = !resp3 && isSubscribed() ? PubSubCommands.whileSubscribed(command, words) : null;
+    if (instead != null) {
+      return instead;
+    }
     Rights needed = command.needs();
     if (needed != null) {
       require(needed, keyword);
@@ -150,7 +160,28 @@ public final class Session {
     if (open != null && !HEARD_IN_TRANSACTION.contains(keyword)) {
       return Call.answered(open.queue(command, this, words));
     }
-    return command.handler().plan(this, words).named(command.name());
+    return plan(command, words).named(command.name());
+  }
+
+  Call plan(Command command, Arguments words) {
+    Call call;
+    try {
+      call = command.handler().plan(this, words);
+    } catch (Rejected rejected) {
+      throw KeysCommands.isAcrossSlots(rejected) && !host.hasTransactions()
+          ? Unsupported.refusal(Unsupported.SEVERAL_KEYS, words)
+          : rejected;
+    }
+    if (!call.isJoint()) {
+      return call;
+    } else if (!host.hasTransactions() && call instanceof JointCall) {
+      throw Unsupported.refusal(Unsupported.SEVERAL_KEYS, words);
+    } else if (!host.hasTransactions()) {
+      return call.jointlyIfPossible(null);
+    } else if (call.writes() && !command.writes()) {
+      require(Rights.WRITE, command.name()); // It is an option that makes it a write.
+    }
+    return call;
   }
 
   void require(Rights needed, String command) {
@@ -171,18 +202,55 @@ public final class Session {
     }
   }
 
+  /** Names who is to hear that its subscriptions have news. */
+  public void onMessages(Runnable wake) {
+    onMessages = wake;
+  }
+
+  /** Null unless it has ever sent a command about them. */
+  public @Nullable Subscriptions subscriptions() {
+    return subscriptions;
+  }
+
+  Subscriptions openSubscriptions() {
+    subscriptions = subscriptions == null ? new Subscriptions(post(), onMessages) : subscriptions;
+    return subscriptions;
+  }
+
+  boolean isSubscribed() {
+    return subscriptions != null && !subscriptions.isEmpty();
+  }
+
+  /** A subscriber may never send another command, by which its rights would be checked. */
+  public boolean hasLostItsUser() {
+    return rights == null ? isSubscribed() : !standing.getAsBoolean();
+  }
+
+  public void publish(Resp.Unsent.Message message, Consumer<Resp> reply) {
+    Post post = host.part().post;
+    if (post == null) {
+      host.loop().execute(() -> reply.accept(Resp.error(NO_POST)));
+    } else {
+      post.publish(message.channel(), message.payload(), reply);
+    }
+  }
+
+  Post post() {
+    Post post = host.part().post;
+    if (post == null) {
+      throw Rejected.unlikeRedis(NO_POST);
+    }
+    return post;
+  }
+
   Call slots() {
     return IoredisSlots.isAskedBy(name)
         ? Call.inquiry(this::tellSlots)
         : Call.answered(topology().slots());
   }
 
-  void tellSlots(Consumer<Resp> reply) {
+  private void tellSlots(Consumer<Resp> reply) {
     Topology topology = topology();
-    if (!IoredisSlots.isAskedBy(name)) {
-      reply.accept(topology.slots());
-      return;
-    }
     Instance server = host.part().whole();
     ClientFinder finder =
         (node, client) ->
@@ -260,7 +328,7 @@ public final class Session {
       byte[] key = words.bytes(1).length > Limits.MAX_KEY_BYTES ? new byte[0] : words.bytes(1);
       watching = new Watching(key, watching != null);
     }
-    return watching.plan(words.keys());
+    return watching.plan(words.keys(), host.hasTransactions());
   }
 
   Resp unwatch() {
@@ -272,7 +340,7 @@ public final class Session {
     if (transaction != null) {
       return Resp.error("ERR MULTI calls can not be nested");
     }
-    transaction = new Transaction(watching);
+    transaction = new Transaction(watching, host.hasTransactions());
     watching = null;
     return Resp.OK;
   }
@@ -304,7 +372,14 @@ public final class Session {
     return Resp.OK;
   }
 
-  Resp reset() {
+  Call planReset() {
+    Subscriptions own = subscriptions;
+    return own == null || own.isEmpty()
+        ? Call.answered(reset())
+        : Call.first(0, reply -> own.forsake(() -> reply.accept(reset())));
+  }
+
+  private Resp reset() {
     resp3 = false;
     readOnly = false;
     rename(null, libraryVersion);

@@ -1,13 +1,20 @@
 package io.steadytail.redis.command;
 
+import static io.steadytail.protocol.net.Rights.READ;
+import static io.steadytail.protocol.net.Rights.WRITE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.steadytail.protocol.change.Command.Typed;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Numbers;
+import io.steadytail.protocol.collection.KeysVerb;
 import io.steadytail.protocol.collection.OverLimit;
 import io.steadytail.protocol.collection.Result;
 import io.steadytail.protocol.collection.Scores;
+import io.steadytail.protocol.collection.Transfers;
 import io.steadytail.protocol.collection.Verb;
+import io.steadytail.redis.command.Command.Keys;
 import io.steadytail.redis.pipeline.Atom;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.ChangeCall;
@@ -15,45 +22,67 @@ import io.steadytail.redis.pipeline.ReadCall;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.stream.Gatherers;
 
 /** The commands on hashes, sets and sorted sets. Each {@link Verb} reads its own words. */
 final class TypedCommands {
   private TypedCommands() {}
 
-  static Call plan(Verb verb, RandomGenerator random, Arguments words) {
+  static void register(Registry table) {
+    for (Verb verb : Verb.values()) {
+      Registry.Sessionless plan = (random, words) -> plan(verb, random, words);
+      table.add(verb.redisName(), verb.arity(), Keys.FIRST, verb.writes() ? WRITE : READ, plan);
+    }
+    for (String name : List.of("sinter", "sunion", "sdiff")) {
+      table.read(name, -2, Keys.ALL, TypedCommands::combine);
+    }
+    table.write("zmpop", -4, Keys.SECOND, TypedCommands::popFromFirst);
+
+    table.refuse("blocking commands", "bzpopmin bzpopmax bzmpop");
+    table.refuse(
+        "expiry of single fields",
+        "hexpire hexpireat hexpiretime hpexpire hpexpireat hpexpiretime httl hpttl "
+            + "hpersist hgetex hsetex");
+  }
+
+  private static Call plan(Verb verb, RandomGenerator random, Arguments words) {
+    Call storing = KeysCommands.storingSearch(verb, words);
+    if (storing != null) {
+      return storing;
+    }
     var typed = new Typed(verb, words.from(2), random.nextLong());
     return call(words.key(1), typed, TypedCommands::respOf);
   }
 
   /** Of one set, the union, the intersection and the difference are all that set. */
-  static Call combine(Arguments words) {
+  private static Call combine(Arguments words) {
     if (words.count() > 2) {
-      throw Unsupported.SEVERAL_KEYS.refusalOf(words);
+      return KeysCommands.ofAll(KeysVerb.valueOf(words.keyword(0).toUpperCase(Locale.ROOT)), words);
     }
     return call(words.key(1), new Typed(Verb.SMEMBERS, List.of(), 0), TypedCommands::respOf);
   }
 
-  /** {@code ZMPOP} of one key. */
-  static Call popFromFirst(Arguments words) {
+  private static Call popFromFirst(Arguments words) {
     long keys = words.positive(1, "ERR numkeys should be greater than 0");
     if (keys > words.count() - 3) {
       throw Rejected.syntax();
-    } else if (keys > 1) {
-      throw Unsupported.SEVERAL_KEYS.refusalOf(words);
     }
+    int side = 2 + (int) keys;
     Verb verb =
-        switch (words.keyword(3)) {
+        switch (words.keyword(side)) {
           case "min" -> Verb.ZPOPMIN;
           case "max" -> Verb.ZPOPMAX;
           default -> throw Rejected.syntax();
         };
-    boolean counted = words.count() > 5 && words.keyword(4).equals("count");
-    long count = counted ? words.positive(5, "ERR count should be greater than 0") : 1;
-    if (words.count() != (counted ? 6 : 4)) {
+    boolean counted = words.count() > side + 2 && words.keyword(side + 1).equals("count");
+    long count = counted ? words.positive(side + 2, "ERR count should be greater than 0") : 1;
+    if (words.count() != side + (counted ? 3 : 1)) {
       throw Rejected.syntax();
+    } else if (keys > 1) {
+      List<byte[]> options = List.of(words.keyword(side).getBytes(UTF_8), Numbers.bytes(count));
+      return KeysCommands.call(KeysVerb.ZMPOP, KeysCommands.keysOf(words, 2, (int) keys), options);
     }
     byte[] key = words.key(2);
     return call(
@@ -61,12 +90,7 @@ final class TypedCommands {
   }
 
   private static Resp popped(byte[] key, Result result) {
-    if (!(result instanceof Result.Many(_, List<Result> items))) {
-      return respOf(result);
-    }
-    List<Resp> pairs =
-        all(items).stream().gather(Gatherers.windowFixed(2)).<Resp>map(Resp.Array::new).toList();
-    return pairs.isEmpty() ? Resp.NO_LIST : Resp.array(Resp.of(key), new Resp.Array(pairs));
+    return respOf(Transfers.popped(key, result));
   }
 
   private static Call call(byte[] key, Typed typed, Function<Result, Resp> format) {
@@ -87,7 +111,7 @@ final class TypedCommands {
         : ChangeCall.of(key, atom);
   }
 
-  private static Resp respOf(Result result) {
+  static Resp respOf(Result result) {
     return switch (result) {
       case Result.Bytes(byte[] value) -> new Resp.Bulk(value);
       case Result.Int(long value) -> Resp.of(value);

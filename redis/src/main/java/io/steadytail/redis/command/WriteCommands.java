@@ -4,6 +4,8 @@ import io.steadytail.client.Expiry;
 import io.steadytail.protocol.change.Command.Put;
 import io.steadytail.protocol.change.Command.When;
 import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.collection.KeysVerb;
+import io.steadytail.redis.command.Command.Keys;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.WriteCall;
 import java.nio.ByteBuffer;
@@ -24,7 +26,18 @@ final class WriteCommands {
 
   private WriteCommands() {}
 
-  static Call set(Arguments words) {
+  static void register(Registry table) {
+    table.write("set", -3, Keys.FIRST, WriteCommands::set);
+    table.write("setex", 4, Keys.FIRST, words -> setExpiring(words, "ex"));
+    table.write("psetex", 4, Keys.FIRST, words -> setExpiring(words, "px"));
+    table.write("mset", -3, Keys.EVERY_OTHER, WriteCommands::mset);
+    table.write("del", -2, Keys.ALL, WriteCommands::delete);
+    table.write("unlink", -2, Keys.ALL, WriteCommands::delete);
+
+    table.refuse("MSETEX; use MULTI", "msetex");
+  }
+
+  private static Call set(Arguments words) {
     String unit = "";
     String condition = "";
     int amount = 0;
@@ -76,11 +89,11 @@ final class WriteCommands {
     return UNITS.contains(option);
   }
 
-  static Call setExpiring(Arguments words, String unit) {
+  private static Call setExpiring(Arguments words, String unit) {
     return setOne(words, 3, expiryOf(words, unit, 2));
   }
 
-  static Call mset(Arguments words) {
+  private static Call mset(Arguments words) {
     if (words.count() % 2 == 0) {
       throw Rejected.wrongCount("mset");
     }
@@ -89,16 +102,19 @@ final class WriteCommands {
       last.put(ByteBuffer.wrap(words.key(i)), words.bytes(i + 1));
     }
     byte[][] keys = last.keySet().stream().map(ByteBuffer::array).toArray(byte[][]::new);
-    return WriteCall.set(keys, last.values().toArray(byte[][]::new), Expiry.NEVER);
+    byte[][] values = last.values().toArray(byte[][]::new);
+    return KeysCommands.ifPossible(
+        KeysVerb.MSET, keys, values, WriteCall.set(keys, values, Expiry.NEVER));
   }
 
-  static Call delete(Arguments words) {
-    return WriteCall.delete(
+  private static Call delete(Arguments words) {
+    byte[][] keys =
         Arrays.stream(words.keys())
             .map(ByteBuffer::wrap)
             .distinct()
             .map(ByteBuffer::array)
-            .toArray(byte[][]::new));
+            .toArray(byte[][]::new);
+    return KeysCommands.ifPossible(KeysVerb.DEL, keys, new byte[0][], WriteCall.delete(keys));
   }
 
   private static Call setOne(Arguments words, int valueIndex, Expiry expiry) {

@@ -6,11 +6,14 @@ import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Answer.Status;
 import io.steadytail.protocol.change.Command.Script;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Keyspace;
 import io.steadytail.protocol.collection.Scores;
+import io.steadytail.protocol.collection.Work;
 import io.steadytail.redis.command.CommandTable;
 import io.steadytail.redis.command.ScriptRun;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.script.Invocation;
+import io.steadytail.redis.script.Publications;
 import io.steadytail.redis.script.ScriptCache;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +22,7 @@ import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -48,19 +52,27 @@ final class Sandbox {
     lua.restart(chunks);
   }
 
+  /** For a job on one key. */
   Answer run(byte[] key, Script script, Content before, long nowMillis) {
+    var keys = new Keyspace(key, Map.of(ByteBuffer.wrap(key), before), nowMillis, Work.unlimited());
+    return run(script, keys, true);
+  }
+
+  /** If the script fails, the keys are left as it had made them. */
+  Answer run(Script script, Keyspace keys, boolean hasOneKey) {
     Invocation call = Invocation.of(script);
-    var effects = new ScriptRun(commands, key, call, before, nowMillis, script);
+    Content before = keys.first();
+    long nowMillis = keys.nowMillis();
+    var effects = new ScriptRun(commands, keys, hasOneKey, call, script);
     run = effects;
     byte[] reply =
         call.mode() == Invocation.Mode.CHECK
             ? lua.call(call.source())
             : lua.call(
                 call.source(),
-                key,
+                listOf(keys.named()),
                 call.keys(),
-                Resp.bytesOf(
-                    new Resp.Array(call.arguments().stream().map(Resp::of).toList()), false),
+                listOf(call.arguments()),
                 call.resp3() ? 3 : 2);
     run = null;
     reply = reply == null ? NO_MEMORY : reply;
@@ -76,13 +88,20 @@ final class Sandbox {
       return failure(objection + ". The script changed nothing", before, nowMillis);
     } else if (reply[0] == STOP) {
       return failure(new String(reply, ISO_8859_1).substring(1) + UNCHANGED, before, nowMillis);
-    } else if (reply.length > Script.MAX_REPLY_BYTES) {
+    }
+    reply = Publications.attach(effects.messages(), reply);
+    if (reply.length > Script.MAX_REPLY_BYTES) {
       return failure("ERR the script's reply is over 2 MiB" + UNCHANGED, before, nowMillis);
     } else if (reply.length > script.replyBytes()) {
       return new Answer(Status.TOO_LARGE, before, before, nowMillis);
     }
     Status status = effects.hasChanged() ? Status.DONE : Status.SKIPPED;
-    return new Answer(status, before, effects.result(), nowMillis, reply);
+    Content after = hasOneKey ? keys.contentOf(keys.named().getFirst()) : keys.first();
+    return new Answer(status, before, after, nowMillis, reply);
+  }
+
+  private static byte[] listOf(List<byte[]> words) {
+    return Resp.bytesOf(new Resp.Array(words.stream().map(Resp::of).toList()), false);
   }
 
   private static Answer failure(String error, Content found, long nowMillis) {

@@ -8,6 +8,9 @@ import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter.Job;
+import io.steadytail.protocol.change.Keyspace;
+import io.steadytail.protocol.change.Sequence;
+import io.steadytail.protocol.change.Transactions;
 import io.steadytail.redis.script.Invocation;
 import io.steadytail.redis.script.JobWire;
 import io.steadytail.redis.script.ScriptCache;
@@ -19,6 +22,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Answers the jobs on its input, one at a time, until that ends. */
 public final class ScriptWorker {
@@ -68,15 +72,31 @@ public final class ScriptWorker {
 
   private void answer(Job job, OutputStream out) throws IOException {
     long began = System.nanoTime();
-    Applied outcome =
-        job.apply(
-            (script, before, now) -> {
-              if (System.nanoTime() - began > JOB_NANOS) {
-                return Answer.refusal("the key's earlier scripts took too long", before, now);
-              }
-              confinement.startClock();
-              return sandbox.run(job.key(), script, before, now);
-            });
+    var scripts =
+        new Sequence.Scripts() {
+          @Override
+          public Answer run(Command.Script script, Content before, long now) {
+            return inTime(before, () -> sandbox.run(job.key(), script, before, now));
+          }
+
+          @Override
+          public Answer run(Command.Script script, Keyspace keys) {
+            return inTime(keys.first(), () -> sandbox.run(script, keys, false));
+          }
+
+          private Answer inTime(Content found, Supplier<Answer> script) {
+            if (System.nanoTime() - began > JOB_NANOS) {
+              return Answer.refusal(
+                  "the key's earlier scripts took too long", found, job.nowMillis());
+            }
+            confinement.startClock();
+            return script.get();
+          }
+        };
+    if (Transactions.isOne(job.commands())) {
+      confinement.startClock(); // Its other commands have no limit on work here.
+    }
+    Applied outcome = job.apply(scripts);
     confinement.stopClock();
     JobWire.writeOutcome(out, job, outcome);
   }

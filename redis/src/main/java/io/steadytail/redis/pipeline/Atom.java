@@ -8,6 +8,7 @@ import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.collection.Verb;
 import io.steadytail.redis.resp.Resp;
+import io.steadytail.redis.script.Publications;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -38,6 +39,10 @@ public record Atom(Command command, Function<Answer, Resp> format) {
     if (answer.status() == Answer.Status.ABORTED) {
       return Resp.error(Failures.refused(new String(reply, UTF_8)));
     }
+    return Publications.detach(reply, own -> ownReply(own, answer));
+  }
+
+  private static Resp ownReply(byte[] reply, Answer answer) {
     // Whatever a script says once it has changed its key, nobody here may take it for a refusal.
     return reply[0] == '-' && !answer.isDone()
         ? Resp.error(new String(reply, 1, reply.length - 3, ISO_8859_1))
@@ -99,7 +104,8 @@ public record Atom(Command command, Function<Answer, Resp> format) {
   /** The memory of its operands. */
   int heldBytes() {
     return command.bytes()
-        + (command instanceof Command.Typed typed ? WORD_BYTES * typed.words().size() : 0);
+        + (command instanceof Command.Typed typed ? WORD_BYTES * typed.words().size() : 0)
+        + (command instanceof Command.Across across ? WORD_BYTES * across.words().size() : 0);
   }
 
   /** Whether the reply may hold the key's value. */
@@ -113,6 +119,7 @@ public record Atom(Command command, Function<Answer, Resp> format) {
           Command.AddDecimal _,
           Command.Append _,
           Command.Guard _,
+          Command.OfSeveralKeys _,
           Command.Restore _,
           Command.Script _ ->
           false;

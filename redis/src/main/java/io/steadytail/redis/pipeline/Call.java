@@ -2,10 +2,13 @@ package io.steadytail.redis.pipeline;
 
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.latency.Kind;
+import io.steadytail.protocol.change.Answer;
 import io.steadytail.redis.resp.Resp;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One command, from its arrival until its reply is written. */
@@ -13,12 +16,13 @@ public abstract sealed class Call
     permits Call.Answered,
         Call.Deferred,
         ChangeCall,
+        JointCall,
         KeyByKey,
         ReadingScriptCall,
         ScanCall,
         SetCall,
-        WalkCall,
-        WatchCall {
+        PublishCall,
+        WalkCall {
   static final byte[][] NO_KEYS = {};
   private static final int[] NO_SLOTS = {};
 
@@ -75,6 +79,10 @@ public abstract sealed class Call
 
   private boolean failsAsOutage;
   private boolean onlyTells;
+  private @Nullable Supplier<Joint> wider;
+
+  /** The request on several keys that it is sent as, if any. */
+  @Nullable Joint joint;
 
   /** The command's name, and the moments of its life, for the {@link SlowLog}. */
   String name = "";
@@ -112,6 +120,14 @@ public abstract sealed class Call
   /** The same for one on whose answer the meaning of later commands does not depend. */
   public static Call inquiry(Consumer<Consumer<Resp>> task) {
     return new Deferred(task, false);
+  }
+
+  /** A deferred command that starts only once every earlier reply has been written. */
+  public static Call first(int bytes, Consumer<Consumer<Resp>> task) {
+    Call call = deferred(task);
+    call.waitsForHead = true;
+    call.heldBytes += bytes;
+    return call;
   }
 
   public final Call named(String command) {
@@ -185,6 +201,49 @@ public abstract sealed class Call
   /** The same command as a step of a transaction, or null unless it is on one key. */
   public @Nullable Atom asAtom() {
     return null;
+  }
+
+  /** What it runs as, if a script of it turns out to need more keys than the one that it named. */
+  public final Call orWider(Supplier<Joint> joint) {
+    wider = joint;
+    return this;
+  }
+
+  final boolean mayWiden(List<Answer> answers) {
+    return wider != null && Joint.isNeededAfter(answers);
+  }
+
+  final void widen(Pipeline pipeline) {
+    joint = Objects.requireNonNull(wider).get();
+    start(pipeline);
+  }
+
+  /** For one that goes key by key: it does so only if its keys are too large for this. */
+  public final Call jointlyIfPossible(@Nullable Joint request) {
+    joint = request;
+    return this;
+  }
+
+  public final boolean isJoint() {
+    return joint != null;
+  }
+
+  /** Returns false if it must start in its own way. */
+  final boolean startsJointly(Pipeline pipeline) {
+    if (joint == null) {
+      return false;
+    }
+    joint.send(
+        this,
+        pipeline,
+        error -> {
+          if (this instanceof KeyByKey) {
+            jointlyIfPossible(null).start(pipeline);
+          } else {
+            pipeline.finish(this, error);
+          }
+        });
+    return true;
   }
 
   /** Before its turn, offers it the call that is next in its slot. True if that now rides along. */

@@ -3,6 +3,7 @@ package io.steadytail.redis.pipeline;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
@@ -82,14 +83,16 @@ public final class ChangeCall extends Call {
     read.commands = atoms.size();
     read.showsExpiry = true;
     read.works = read.withValues;
+    read.query = Commands.areQuery(commands) ? commands : List.of();
     return read;
   }
 
   private static List<Answer> look(List<Command> commands, @Nullable Found found) {
     if (found == null) {
       return Commands.apply(commands, Content.ABSENT, 0).answers();
+    } else if (found.type() == ValueType.REPLY) {
+      return Commands.lookAt(commands, found.content());
     }
-
     long nowMillis = found.ttlMillis() < 0 ? 0 : found.expiresAtMillis() - found.ttlMillis();
     return Commands.apply(commands, found.content(), nowMillis).answers();
   }
@@ -125,7 +128,9 @@ public final class ChangeCall extends Call {
 
   @Override
   void start(Pipeline pipeline) {
-    send(pipeline, pipeline.deadlineNanos());
+    if (!startsJointly(pipeline)) {
+      send(pipeline, pipeline.deadlineNanos());
+    }
   }
 
   private void send(Pipeline pipeline, long deadlineNanos) {
@@ -133,7 +138,9 @@ public final class ChangeCall extends Call {
         new Step<List<Answer>>() {
           @Override
           public void succeeded(List<Answer> answers) {
-            if (!Answers.areVoided(answers)) {
+            if (hasScript && riders.isEmpty() && mayWiden(answers)) {
+              widen(pipeline);
+            } else if (!Answers.areVoided(answers)) {
               shareOut(pipeline, replays ? Replay.answers(atoms, answers) : answers);
             } else if (riders.isEmpty()) {
               onVoided(pipeline, answers);
@@ -210,7 +217,8 @@ public final class ChangeCall extends Call {
   }
 
   private static boolean isUnchangeable(List<Answer> answers) {
-    return answers.getFirst().before().valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES;
+    Content found = answers.getFirst().before();
+    return found.type() == ValueType.STRING && found.valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES;
   }
 
   private boolean isUndoneByAScript(List<Answer> answers) {

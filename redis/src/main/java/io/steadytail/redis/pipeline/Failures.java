@@ -28,11 +28,11 @@ public final class Failures {
     return REFUSED + reason;
   }
 
-  static Resp uncertain(String what, String reason) {
+  public static Resp uncertain(String what, String reason) {
     return Resp.error(UNCERTAIN + what + ": " + reason);
   }
 
-  static Resp of(Failure failure, String why) {
+  public static Resp of(Failure failure, String why) {
     String reason = why.equals(Outcome.GONE) ? STOOD_STILL : why; // The WriteGuard said no.
     return switch (failure) {
       case REFUSED -> Resp.error(refused(reason));

@@ -3,7 +3,7 @@ package io.steadytail.redis.pipeline;
 import io.steadytail.client.Operations.Failure;
 
 /** A command that runs one operation for each key, several at once, until one fails. */
-abstract sealed class KeyByKey extends Call permits ReadCall, WriteCall {
+abstract sealed class KeyByKey extends Call permits ReadCall, WatchCall, WriteCall {
   private int issued;
   private int running;
   private boolean issuing;
@@ -24,6 +24,9 @@ abstract sealed class KeyByKey extends Call permits ReadCall, WriteCall {
 
   @Override
   final void start(Pipeline pipeline) {
+    if (startsJointly(pipeline)) {
+      return;
+    }
     issued = 0;
     stopped = false;
     advance(pipeline);

@@ -9,6 +9,7 @@ import io.steadytail.redis.resp.Resp;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,8 @@ public final class Pipeline {
   private final Consumer<Call> makeReady = this::makeReady;
   private final SlotOrder order = new SlotOrder();
   private final WriteWindow writes = new WriteWindow(MAX_KEYS);
+  private @Nullable BiConsumer<Resp.Unsent.Message, Consumer<Resp>> post;
+  private @Nullable PublishOrder publishing;
   private int recentValueBytes;
   private @Nullable String whyStopping;
   private boolean holdsWrites;
@@ -254,6 +257,9 @@ public final class Pipeline {
     if (!awaitsLoop) {
       workOutReplies(false);
     }
+    if (publishing != null) {
+      publishing.sendWhatIsDue();
+    }
   }
 
   /** The read has its collection. Hundreds can come at once, and each can take milliseconds. */
@@ -405,6 +411,9 @@ public final class Pipeline {
     ready.clear();
     unworked.forEach(this::endWork);
     unworked.clear();
+    if (publishing != null) {
+      publishing.abandon();
+    }
   }
 
   /** Whether a walk that is under way has lost its purpose. */
@@ -415,6 +424,23 @@ public final class Pipeline {
   /** One of a command's operations has ended. */
   void onStep() {
     guard.onProgress();
+  }
+
+  /** Says how to publish a message. Its count or error must come later, not within that call. */
+  public void publishBy(BiConsumer<Resp.Unsent.Message, Consumer<Resp>> sender) {
+    post = sender;
+  }
+
+  /** Like {@link #finish}, for a reply that may have messages to send first. */
+  void publishAndFinish(Call call, Resp reply) {
+    if (abandoned || !PublishOrder.isDraft(reply)) {
+      finish(call, reply);
+      return;
+    }
+    publishing =
+        publishing == null ? new PublishOrder(this, Objects.requireNonNull(post)) : publishing;
+    publishing.add(call, reply);
+    onProgress.run();
   }
 
   Traffic traffic() {

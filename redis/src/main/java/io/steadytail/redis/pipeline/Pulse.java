@@ -33,6 +33,11 @@ public final class Pulse {
     beatNanos = clock.getAsLong();
   }
 
+  /** No command waits before its port opens, so no standstill starts sooner. On any thread. */
+  public void beforePortOpens() {
+    beatNanos = nowNanos();
+  }
+
   /** {@code onStandstill} hears the length of one, before other threads can see that it is over. */
   public void beat(LongConsumer onStandstill) {
     long now = nowNanos();

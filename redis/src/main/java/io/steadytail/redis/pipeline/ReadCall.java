@@ -8,6 +8,7 @@ import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.collection.Work;
 import io.steadytail.redis.resp.Resp;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public final class ReadCall extends KeyByKey {
   /** How many commands that takes. */
   int commands = 1;
 
+  /** The commands that a replica may run, to spare sending a large collection. */
+  List<Command> query = List.of();
+
   private boolean needsTime;
   private int valueBytes;
   private long crowdedOutBytes;
@@ -52,6 +56,7 @@ public final class ReadCall extends KeyByKey {
     var read = new ReadCall(new byte[][] {key}, true, found -> work.apply(found[0]));
     read.atom = atom;
     read.works = true;
+    read.query = List.of(atom.command());
     read.heldBytes += atom.heldBytes();
     return read;
   }
@@ -86,7 +91,11 @@ public final class ReadCall extends KeyByKey {
             keyEnded(pipeline, false);
           }
         };
-    pipeline.operations().read(keys[index], withValues, deadlineNanos, outcome);
+    if (query.isEmpty()) {
+      pipeline.operations().read(keys[index], withValues, deadlineNanos, outcome);
+    } else {
+      pipeline.operations().query(keys[index], query, deadlineNanos, outcome);
+    }
   }
 
   @Override

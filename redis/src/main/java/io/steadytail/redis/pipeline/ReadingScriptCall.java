@@ -33,6 +33,7 @@ public final class ReadingScriptCall extends Call {
   private final @Nullable Watch watch;
   private final Interpreter interpreter;
   private final Loop loop;
+  private boolean mayPublish;
   private boolean hasRoom;
   private int valueBytes;
   private int replyBytes;
@@ -70,6 +71,17 @@ public final class ReadingScriptCall extends Call {
     return true;
   }
 
+  /** For a script with no key. It then keeps its place among its connection's writes. */
+  public Call publishingIf(boolean allowed) {
+    mayPublish = allowed;
+    return this;
+  }
+
+  @Override
+  boolean changesKeys() {
+    return mayPublish;
+  }
+
   @Override
   public @Nullable Atom asAtom() {
     return keys.length == 0 ? null : atoms.getFirst();
@@ -93,7 +105,9 @@ public final class ReadingScriptCall extends Call {
 
   @Override
   void start(Pipeline pipeline) {
-    if (keys.length == 0) {
+    if (startsJointly(pipeline)) {
+      return;
+    } else if (keys.length == 0) {
       run(pipeline, new byte[0], null, loop.wallMillis());
       return;
     }
@@ -176,6 +190,12 @@ public final class ReadingScriptCall extends Call {
 
   private void end(Pipeline pipeline, Interpreter.Job job, List<Answer> ofScripts) {
     Answer first = ofScripts.getFirst();
+    if (mayWiden(ofScripts)) {
+      pipeline.settle(this, -valueBytes);
+      valueBytes = 0;
+      widen(pipeline);
+      return;
+    }
     if (first.status() == Answer.Status.TOO_LARGE && first.reply() == null && !hasRoom) {
       hasRoom = true;
       postpone(pipeline, valueBytes, Script.MAX_REPLY_BYTES);
@@ -192,7 +212,7 @@ public final class ReadingScriptCall extends Call {
       postpone(pipeline, valueBytes, moreBytes);
       return;
     }
-    pipeline.finish(this, answered);
+    pipeline.publishAndFinish(this, answered);
   }
 
   private Resp replyWith(Interpreter.Job job, List<Answer> ofScripts) {

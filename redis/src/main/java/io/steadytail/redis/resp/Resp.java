@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.steadytail.protocol.pubsub.Topic;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -173,6 +174,57 @@ public sealed interface Resp {
     @Override
     public void write(ByteBuf out, boolean resp3) {
       writeNumber(out, '*', items.size());
+      writeAll(out, items, resp3);
+    }
+
+    @Override
+    public int maxBytes() {
+      return maxBytesOf(items);
+    }
+  }
+
+  /** What no command asked for, which RESP2 sends as a list. So many more items are to follow. */
+  record Push(List<Resp> items, int more) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      writeNumber(out, resp3 ? '>' : '*', items.size() + more);
+      writeAll(out, items, resp3);
+    }
+
+    @Override
+    public int maxBytes() {
+      return maxBytesOf(items);
+    }
+  }
+
+  /**
+   * The place of a reply until its command's messages have been published.
+   *
+   * @param reply null if it is to be the message's count
+   */
+  record Unsent(List<Message> messages, @Nullable Resp reply) implements Resp {
+    public record Message(Topic channel, byte[] payload) {
+      public int bytes() {
+        return FRAMING_BYTES + channel.name().length + payload.length;
+      }
+    }
+
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      throw new IllegalStateException("a reply is due before its messages were published");
+    }
+
+    @Override
+    public int maxBytes() {
+      return messages.stream().mapToInt(Message::bytes).sum()
+          + (reply == null ? 0 : reply.maxBytes());
+    }
+  }
+
+  /** Replies that follow each other. */
+  record Several(List<Resp> items) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
       writeAll(out, items, resp3);
     }
 

@@ -89,6 +89,27 @@ public final class KeyRouter implements Operations {
   }
 
   @Override
+  public void query(
+      byte[] key, List<Command> commands, long deadlineNanos, Outcome<@Nullable Found> outcome) {
+    Neighbour owner = ownerOf(key);
+    if (owner == null) {
+      home.coordinator.query(key, commands, deadlineNanos, outcome);
+    } else {
+      new ReadTrip<@Nullable Found>(owner, true, outcome) {
+        @Override
+        void ask(Operations coordinator, Outcome<@Nullable Found> heard) {
+          coordinator.query(key, commands, deadlineNanos, heard);
+        }
+
+        @Override
+        @Nullable Found foundIn(@Nullable Found found) {
+          return found;
+        }
+      }.leave();
+    }
+  }
+
+  @Override
   public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {
     Neighbour owner = ownerOf(key);
     if (owner == null) {

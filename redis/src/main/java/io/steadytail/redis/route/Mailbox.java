@@ -5,19 +5,19 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Tasks from one loop to another, in order. All that one turn posts costs one wake-up. */
-final class Mailbox {
+public final class Mailbox {
   private final Loop from;
   private final Loop to;
   private final Runnable send = this::send;
   private List<Runnable> posted = new ArrayList<>();
 
-  Mailbox(Loop from, Loop to) {
+  public Mailbox(Loop from, Loop to) {
     this.from = from;
     this.to = to;
   }
 
   /** On the sending loop only. */
-  void post(Runnable task) {
+  public void post(Runnable task) {
     if (posted.isEmpty()) {
       from.execute(send);
     }

@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * One call of a Lua script.
  *
- * @param keys how many times {@code KEYS} names the one key
+ * @param keys the length of {@code KEYS}. If its request names only one key, that is repeated
  * @param resp3 whether its caller speaks that
  * @param seed of its random choices
  */

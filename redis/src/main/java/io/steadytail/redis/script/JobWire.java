@@ -16,12 +16,17 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
 /** The frames between a server and its worker. Both are of one build, so they have no version. */
+@SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole key.
 public final class JobWire {
   private static final int MAX_FRAME_BYTES = 16 << 20;
 
@@ -37,7 +42,8 @@ public final class JobWire {
       }
     }
     writeContent(out, job.base());
-    send(pipe, out.writeLong(job.nowMillis()));
+    writeContents(out.writeLong(job.nowMillis()), job.bases());
+    send(pipe, out);
   }
 
   public static Job readJob(InputStream pipe) throws IOException {
@@ -50,12 +56,15 @@ public final class JobWire {
         unchanged.add(guard.watch());
       }
     }
-    return new Job(key, commands, readContent(in), in.readLong(), unchanged);
+    return new Job(key, commands, readContent(in), in.readLong(), unchanged, readContents(in));
   }
 
   public static void writeOutcome(OutputStream pipe, Job job, Applied applied) throws IOException {
     ByteBuf out = newFrame();
     Wire.writeValue(out, Answers.encode(job.commands(), applied.answers()));
+    writeContents(out, applied.changed());
+    Wire.writeList(
+        out, List.copyOf(applied.missing()), (to, key) -> Wire.writeKey(to, key.array()));
     if (applied.changes()) {
       writeContent(out, applied.result());
     }
@@ -65,7 +74,30 @@ public final class JobWire {
   static Applied readOutcome(InputStream pipe, Job job) throws IOException {
     ByteBuf in = receive(pipe);
     List<Answer> answers = Answers.decode(readBytes(in));
-    return new Applied(answers, in.isReadable() ? readContent(in) : job.base());
+    Map<ByteBuffer, Content> changed = readContents(in);
+    Set<ByteBuffer> missing = new LinkedHashSet<>(Wire.readList(in, JobWire::readKey));
+    return new Applied(answers, in.isReadable() ? readContent(in) : job.base(), changed, missing);
+  }
+
+  private static void writeContents(ByteBuf out, Map<ByteBuffer, Content> contents) {
+    out.writeInt(contents.size());
+    contents.forEach(
+        (key, content) -> {
+          Wire.writeKey(out, key.array());
+          writeContent(out, content);
+        });
+  }
+
+  private static Map<ByteBuffer, Content> readContents(ByteBuf in) {
+    Map<ByteBuffer, Content> contents = new LinkedHashMap<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      contents.put(readKey(in), readContent(in));
+    }
+    return contents;
+  }
+
+  private static ByteBuffer readKey(ByteBuf in) {
+    return ByteBuffer.wrap(Wire.readKey(in));
   }
 
   static byte[] readBytes(ByteBuf in) {
@@ -75,7 +107,7 @@ public final class JobWire {
   private static void writeContent(ByteBuf out, Content content) {
     Wire.writeValue(out, content.exists() ? Objects.requireNonNull(content.value()) : null);
     if (content.exists()) {
-      out.writeLong(content.expiresAtMillis()).writeByte(content.type().ordinal());
+      out.writeLong(content.expiresAtMillis()).writeByte(content.type().number());
     }
   }
 
@@ -83,7 +115,7 @@ public final class JobWire {
     byte[] value = Wire.readValue(in);
     return value == null
         ? Content.ABSENT
-        : new Content(value, value.length, in.readLong(), ValueType.values()[in.readByte()]);
+        : new Content(value, value.length, in.readLong(), ValueType.ofNumber(in.readByte()));
   }
 
   private static ByteBuf newFrame() {

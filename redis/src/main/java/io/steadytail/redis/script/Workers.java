@@ -8,6 +8,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.change.Interpreter;
+import io.steadytail.protocol.change.Interpreter.Job;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -174,7 +175,7 @@ public final class Workers implements Interpreter, AutoCloseable {
       this.job = job;
       this.loop = loop;
       this.then = then;
-      bytes = JOB_BYTES + Commands.bytes(job.commands()) + job.base().valueBytes();
+      bytes = JOB_BYTES + Commands.bytes(job.commands()) + job.valueBytes();
       timer = loop.schedule(patience.toNanos(), this::giveUp);
     }
 

@@ -1,7 +1,6 @@
 package io.steadytail.redis.topology;
 
 import io.steadytail.client.Operations;
-import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
@@ -15,19 +14,15 @@ import java.util.function.IntSupplier;
  * The nodes that get no slots.
  *
  * <p>Invariant: that depends only on who answers now. A client asks any node, so nodes that
- * disagree would shift its slots to and fro, and they have not all seen the same past. For the same
- * reason it keeps to {@link WaitForWarmth} until the upgrade from 0.4.0 is finished.
+ * disagree would shift its slots to and fro, and they have not all seen the same past.
  */
 public final class Absences {
   private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long UNSURE_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final Loop loop;
   private final Operations operations;
   private final MapSource maps;
   private final IntSupplier selfId;
-  private final WaitForWarmth oldRule;
   private boolean probing;
 
   public Absences(Loop loop, Operations operations, MapSource maps, IntSupplier selfId) {
@@ -35,55 +30,14 @@ public final class Absences {
     this.operations = operations;
     this.maps = maps;
     this.selfId = selfId;
-    oldRule = new WaitForWarmth(loop, operations, selfId);
-  }
-
-  /** Whether some nodes may run release 0.4.0, so that all must tell clients what that would. */
-  static boolean followsOldRule(ClusterMap map) {
-    return map.clusterVersion() < ClusterVersion.REVISED_RULES;
-  }
-
-  /** Call it once, on the loop. The old rule must see each outage, whether or not clients ask. */
-  public void watch() {
-    ClusterMap map = maps.current();
-    if (map != null && !followsOldRule(map)) {
-      return;
-    }
-    if (map != null && selfId.getAsInt() != Member.NONE) {
-      oldRule.look(map, down(map));
-    }
-    loop.schedule(LOOK_NANOS, this::watch);
   }
 
   Set<Integer> current(ClusterMap map) {
-    if (followsOldRule(map)) {
-      oldRule.look(map, down(map));
-      return oldRule.absent();
-    }
     if (!probing) {
       probing = true;
       keepProbing(); // Only from now on, since many clusters have no cluster client.
     }
     return down(map);
-  }
-
-  boolean isSure() {
-    ClusterMap map = maps.current();
-    if (map == null || !followsOldRule(map) || selfId.getAsInt() == Member.NONE) {
-      return true;
-    }
-    if (oldRule.sinceLookNanos() >= UNSURE_LOOK_NANOS) {
-      oldRule.look(map, down(map));
-    }
-    return oldRule.isSure();
-  }
-
-  void whenSure(Runnable task) {
-    if (isSure()) {
-      task.run();
-    } else {
-      loop.schedule(UNSURE_LOOK_NANOS, () -> whenSure(task));
-    }
   }
 
   /**

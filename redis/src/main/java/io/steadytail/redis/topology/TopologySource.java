@@ -37,16 +37,6 @@ public final class TopologySource {
     this.absences = absences;
   }
 
-  /** Whether other nodes would tell a client the same, as far as this one can know. */
-  public boolean isSure() {
-    return absences.isSure();
-  }
-
-  /** Runs a task once it {@link #isSure}, which takes a few seconds at most. */
-  public void whenSure(Runnable task) {
-    absences.whenSure(task);
-  }
-
   /** What to tell a client that reached this process at the given address; null if no map. */
   public @Nullable Topology seenFrom(InetSocketAddress local) {
     Topology current = current();
@@ -55,14 +45,11 @@ public final class TopologySource {
         : Topology.alone(local.getHostString(), local.getPort());
   }
 
-  /**
-   * The ports of this kind that a client may stay on. A node that is leaving serves to its end.
-   * There are none beside release 0.4.0, whose nodes would move the client back.
-   */
+  /** The ports of this kind that a client may stay on. A node that is leaving serves to its end. */
   Map<Server, Member> servers() {
     Map<Server, Member> servers = new HashMap<>();
     ClusterMap map = maps.current();
-    if (map != null && !Absences.followsOldRule(map) && current() != null) {
+    if (map != null && current() != null) {
       for (Member node : map.present()) {
         if (!dealtWithout.contains(node.id()) && !node.isStandIn()) {
           serversOf(node).forEach(server -> servers.put(server, node));
@@ -93,7 +80,7 @@ public final class TopologySource {
     }
     long now = loop.nowNanos();
     if (topology == null || now - checkedNanos > FRESH_NANOS) {
-      checkedNanos = absences.isSure() ? now : now - FRESH_NANOS;
+      checkedNanos = now;
       refresh(map, id);
     }
     return topology;

@@ -333,7 +333,7 @@ end
 
 local compiled = {}
 
-local function evaluate(source, key, keys, arguments, version)
+local function evaluate(source, names, keys, arguments, version)
   local script, problem = compiled[source]
   if not script then
     script, problem = compile((source:gsub("^#![^\n]*", "")), "@user_script")
@@ -342,10 +342,11 @@ local function evaluate(source, key, keys, arguments, version)
     end
     compiled[source] = script
   end
-  if not key then return "+OK\r\n" end
+  if not names then return "+OK\r\n" end
 
-  globals.KEYS, globals.ARGV = {}, resp.decode(arguments)
-  for i = 1, keys do globals.KEYS[i] = key end
+  globals.KEYS, globals.ARGV = resp.decode(names), resp.decode(arguments)
+  for i = #globals.KEYS + 1, keys do globals.KEYS[i] = globals.KEYS[1] end
+  if keys == 0 then globals.KEYS[1] = nil end
   steppedKb = 0
   resetRandom()
   resp.version = 2

@@ -134,6 +134,16 @@ class WriteGuardTest {
     assertThat(newcomer(2001).allowsWrites()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2000, true", "2001, false"})
+  void aStandstillCountsOnlySinceItsPortOpened(long millisSince, boolean allowed) {
+    nowNanos += 3000 * MILLI;
+    pulse.beforePortOpens();
+    standStill(millisSince);
+
+    assertThat(newcomer(200).allowsWrites()).isEqualTo(allowed);
+  }
+
   private WriteGuard newcomer(long waitedMillis) {
     var newcomer = new WriteGuard(pulse, () -> closed, 128 << 10);
     newcomer.onArrival(() -> waitedMillis * MILLI);

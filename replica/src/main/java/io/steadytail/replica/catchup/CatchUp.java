@@ -3,6 +3,7 @@ package io.steadytail.replica.catchup;
 import io.steadytail.core.Invariant;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.ShardStatus.Stage;
@@ -11,6 +12,7 @@ import io.steadytail.replica.catchup.Progress.Copied;
 import io.steadytail.replica.catchup.Progress.Copying;
 import io.steadytail.replica.catchup.Progress.Fetching;
 import io.steadytail.replica.catchup.Progress.Listing;
+import io.steadytail.replica.catchup.Progress.ListingAhead;
 import io.steadytail.replica.catchup.Progress.Sifting;
 import io.steadytail.replica.catchup.Progress.UnderFence;
 import io.steadytail.replica.catchup.Progress.Unfenced;
@@ -21,8 +23,10 @@ import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.partition.Turns;
 import io.steadytail.replica.peer.AcceptedLoss;
+import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.Standing;
+import io.steadytail.replica.peer.Watermarks;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -31,7 +35,8 @@ import java.util.function.Predicate;
 
 /**
  * Brings a replica from a start to whole (R4): it fences, lists the versions that it lacks, votes
- * on all other keys, and fetches the values. A known-bad disk skips the listing and votes last.
+ * on all other keys, and fetches the values. A known-bad disk skips the listing and votes last. One
+ * that was sealed out lists before it opens its term, since that slows the others' reads.
  *
  * <p>A newcomer first copies in bulk without fencing, and catches up once the map swaps it in (R6).
  * {@link Progress} has the steps, and {@link Recovery} chooses and judges the sources.
@@ -53,6 +58,8 @@ public final class CatchUp {
   private boolean wasWhole;
   private boolean awaitsRelief;
   private boolean awaitsConvoy;
+  private boolean listedAhead;
+  private boolean hasLeapt;
   private boolean diskChecked;
   private int unsavedRebuilds;
 
@@ -94,6 +101,13 @@ public final class CatchUp {
     return progress instanceof UnderFence;
   }
 
+  /** The silent member whose removal would let it vote, at no loss. Otherwise none. */
+  public int heldUpBy() {
+    return progress instanceof Unfenced(Wait cause) && cause.endsByRemoval()
+        ? cause.nodes().getFirst()
+        : Member.NONE;
+  }
+
   /** Whether peers may count this disk: it has been checked for a rollback, or needs no check. */
   boolean mayBeListed() {
     return diskChecked || state.isBad() || state.isSealed();
@@ -107,6 +121,8 @@ public final class CatchUp {
     }
     partition.abandonAttempt();
     awaitsRelief = false;
+    listedAhead = false;
+    hasLeapt = false;
     set(firstStep(partition));
     notBeforeNanos = shard.now();
     shard.loop().execute(this::advance);
@@ -136,6 +152,8 @@ public final class CatchUp {
         switch (progress) {
           case Copying _, Copied _, Whole _ -> new Wait(stageOnceCopied(), List.of());
           case Unfenced(Wait cause) -> cause;
+          case ListingAhead(Plan plan) ->
+              new Wait(Stage.LISTING_VERSIONS, round.remaining(plan.sources()));
           case UnderFence step when isStalled() ->
               Wait.forPeers(
                   course(step.plan()).needed().stream()
@@ -211,6 +229,7 @@ public final class CatchUp {
   }
 
   private void set(Progress next) {
+    boolean listsOn = progress instanceof ListingAhead && next instanceof Listing;
     progress = next;
     awaitsConvoy =
         partition.isNewcomer()
@@ -219,7 +238,7 @@ public final class CatchUp {
     partition.noteProgress(next.knowsEveryVersion(), next instanceof Whole);
     round.clear();
     salvage.clear();
-    if (!(next instanceof Fetching fetching && fetching.listed())) {
+    if (!listsOn && !(next instanceof Fetching fetching && fetching.listed())) {
       missing.clear();
     }
   }
@@ -233,6 +252,7 @@ public final class CatchUp {
       case Copying _ -> inTurn(shard.copyTurns(), this::copy);
       case Unfenced _ when awaitsRelief -> inTurn(shard.catchUpTurns(), this::relieve);
       case Unfenced _ -> inTurn(shard.fencingTurns(), this::fence);
+      case ListingAhead(Plan plan) -> inListingTurn(over -> listAhead(plan, over));
       case Sifting step -> inListingTurn(over -> sift(step.plan(), over));
       case Listing step -> inListingTurn(over -> pull(step, over));
       case Fetching step when awaitsConvoy -> joinConvoy(course(step.plan()).needed(), Work.REPAIR);
@@ -263,7 +283,7 @@ public final class CatchUp {
     if (isAwaited()) {
       inTurn(shard.awaitedTurns(), step);
     } else {
-      shard.listings().join(partition.id, !round.pulled().isEmpty(), begin(step));
+      shard.listings().join(partition.id, listedAhead || !round.pulled().isEmpty(), begin(step));
     }
   }
 
@@ -309,6 +329,7 @@ public final class CatchUp {
                 awaitsRelief = outcome instanceof Fencing.TooFull;
                 switch (outcome) {
                   case Fencing.TooFull _ -> enter(unfenced());
+                  case Fencing.Reserved(Plan plan) -> enter(new ListingAhead(plan));
                   case Fencing.Fenced(Plan plan) -> onFenced(plan);
                   case Fencing.Waiting(Wait cause) -> {
                     enter(new Unfenced(cause));
@@ -319,6 +340,38 @@ public final class CatchUp {
               over.run();
             })
         .start();
+  }
+
+  /**
+   * Stores nothing, and counts for nothing: each source is listed again under the fence, from where
+   * this stopped. So it ends at the first failure, or once requests wait for this replica.
+   */
+  private void listAhead(Plan plan, Runnable over) {
+    if (isAwaited() || round.remaining(plan.sources()).isEmpty()) {
+      openTerm(plan);
+      over.run();
+      return;
+    }
+    BooleanSupplier wanted = thisAttempt();
+    round.pullNext(
+        new Round.Order(plan.sources(), Work.REPAIR, missing, 0),
+        wanted,
+        (_, counts) -> {
+          if (wanted.getAsBoolean() && !counts) {
+            openTerm(plan);
+          }
+          over.run();
+        });
+  }
+
+  private void openTerm(Plan plan) {
+    if (partition.incarnation.leads() && !state.isBad()) {
+      listedAhead = true;
+      Fencing.open(partition, plan);
+      onFenced(plan);
+    } else {
+      restart();
+    }
   }
 
   private void relieve(Runnable over) {
@@ -515,6 +568,20 @@ public final class CatchUp {
       backOff();
       return;
     }
+    if (plan.throughSeal() && state.isSealed() && mayHavePulledAStandIn(plan)) {
+      // The partner can fence through our seal, and nothing is served before it has. To go on now
+      // would strand every key, perhaps until the third is back (S17).
+      round.clear();
+      backOff();
+      return;
+    }
+    if (!hasLeapt && rules().mayHaveLostEntries(plan, round.pulled())) {
+      goOnWithoutLostEntries(plan);
+    }
+    if (step instanceof Fetching && !partition.slots.oldClaims().isEmpty()) {
+      awaitClaims();
+      return;
+    }
     if (!step.knowsEveryVersion() && mayHaveMissedFailedWrites(plan)) {
       partition.reservations.strandAll();
     }
@@ -526,15 +593,46 @@ public final class CatchUp {
     }
   }
 
+  /** S17: a request's receipt may be gone. After a leap of the eras, none from before runs. */
+  private void goOnWithoutLostEntries(Plan plan) {
+    hasLeapt = true;
+    if (mayHaveMissedFailedWrites(plan)) {
+      partition.reservations.strandResults();
+    }
+    state.inherit(AcceptedLoss.erasAfterUncounted(state.eras()));
+    partition.slots.voidIntentsBefore(plan.rank());
+    partition.save();
+    partition.spreadNews();
+  }
+
+  /**
+   * S10: this disk may have held a decided entry, which is now only in others' memory. If it were
+   * whole, they could restart and forget it. The next pulls bring the position that closes it.
+   */
+  private void awaitClaims() {
+    partition.slots.awaitOnlyClaims();
+    if (partition.isNewcomer()) {
+      var close = new Body.CloseClaims(partition.slots.oldClaims());
+      state.placement().voters().forEach(voter -> partition.call(voter, close, _ -> {}));
+    }
+    round.clear();
+    backOff();
+  }
+
   /** No catch-up reaches a newcomer, which may be about to join with the last copy of one (R1). */
   private boolean mayHaveMissedFailedWrites(Plan plan) {
     return (state.placement().phase() == Placement.Phase.SWAPPED && !partition.isNewcomer())
-        || round.pulled().entrySet().stream()
-            .anyMatch(
-                peer ->
-                    !rules().isAccepted(peer.getKey())
-                        && !plan.setAside().contains(peer.getKey())
-                        && !partition.showsAllItHas(peer.getValue()));
+        || mayHavePulledAStandIn(plan);
+  }
+
+  /** Whether a source's node may yet come back with another disk, which nothing marks as old. */
+  private boolean mayHavePulledAStandIn(Plan plan) {
+    return round.pulled().entrySet().stream()
+        .anyMatch(
+            peer ->
+                !rules().isAccepted(peer.getKey())
+                    && !plan.setAside().contains(peer.getKey())
+                    && !partition.showsAllItHas(peer.getValue()));
   }
 
   private void becomeWhole(Plan plan) {
@@ -545,7 +643,7 @@ public final class CatchUp {
     if (afterLoss && forcedMark > 0) {
       // A peer that recorded this loss first has closed the gate, so an open one is the operator's.
       if (!isRecorded(forcedMark)) {
-        partition.inherit(state.watermarks().gateInDoubt());
+        partition.inherit(Watermarks.of(partition.gate().afterLoss()));
       }
       state.inherit(AcceptedLoss.erasAfterUncounted(state.eras()));
     }

@@ -25,8 +25,17 @@ sealed interface Decision {
   /** Ask every node whether it holds the partition, before an accepted loss is acted on (R11). */
   record Canvass(Wait meanwhile) implements Decision {}
 
-  /** Try again later. The nodes are those that it waits for, or whose loss needs accepting. */
-  record Wait(Stage stage, List<Integer> nodes) implements Decision {
+  /**
+   * Try again later.
+   *
+   * @param nodes those that it waits for, or whose loss needs accepting
+   * @param endsByRemoval it waits for one silent member, and would go on without it at no loss
+   */
+  record Wait(Stage stage, List<Integer> nodes, boolean endsByRemoval) implements Decision {
+    Wait(Stage stage, List<Integer> nodes) {
+      this(stage, nodes, false);
+    }
+
     static Wait forPeers(List<Integer> nodes) {
       return new Wait(Stage.WAITING_FOR_PEERS, nodes);
     }

@@ -1,5 +1,6 @@
 package io.steadytail.replica.catchup;
 
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.replica.catchup.Decision.Wait;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
@@ -33,6 +34,9 @@ final class Fencing {
 
   record Fenced(Plan plan) implements Outcome {}
 
+  /** The others were sealed against it, and have reserved the plan's term. It has yet to open. */
+  record Reserved(Plan plan) implements Outcome {}
+
   record Waiting(Wait cause) implements Outcome {}
 
   /** The others go on without it, and it has no room to come back. */
@@ -63,6 +67,9 @@ final class Fencing {
   private void act(Map<Integer, Standing> answered) {
     PartitionState state = partition.state;
     switch (rules.get().decide(answered, !partition.shard.peers().lease().holds())) {
+      case Decision.ThroughSeal _ when !partition.shard.peers().lease().mapIsConfirmed() ->
+          // This disk may be a snapshot from before the sealed peer was removed (R13).
+          waitFor(List.of());
       case Decision.ThroughSeal(int source) -> {
         partition.incarnation.establish();
         state.beginCatchUp();
@@ -78,7 +85,7 @@ final class Fencing {
           waitFor(List.of());
       case Decision.NewTerm term -> {
         partition.incarnation.establish();
-        open(term, List.copyOf(answered.keySet()), fenceForThoseSetAside(answered));
+        reserve(term, List.copyOf(answered.keySet()), fenceForThoseSetAside(answered));
       }
       case Decision.Found _ ->
           succeed(new Plan(List.of(), state.fence().rank(), false, List.of(), Map.of()));
@@ -125,12 +132,11 @@ final class Fencing {
     return nodes;
   }
 
-  private void open(Decision.NewTerm chosen, List<Integer> others, List<Integer> setAside) {
+  private void reserve(Decision.NewTerm chosen, List<Integer> others, List<Integer> setAside) {
     // Their answers have already raised our own reservation to the highest of theirs.
     int term = partition.state.reserved() + 1;
     Fence fence = Fence.opening(term);
     partition.state.reserve(term);
-    partition.save();
     greet(
         others,
         answered -> {
@@ -138,14 +144,36 @@ final class Fencing {
             waitFor(others.stream().filter(node -> !answered.containsKey(node)).toList());
             return;
           }
-          if (partition.state.fence().yieldsTo(fence)) {
-            partition.adopt(fence);
+          Plan plan = new Plan(chosen.sources(), fence.rank(), false, setAside, chosen.trustees());
+          if (mayListAhead(plan)) {
+            partition.incarnation.countStart();
+            done.accept(new Reserved(plan));
+          } else {
+            open(partition, plan);
+            done.accept(new Fenced(plan));
           }
-          succeed(new Plan(chosen.sources(), fence.rank(), false, setAside, chosen.trustees()));
         });
   }
 
-  /** An answer that names another process under our id counts as none (R10). */
+  /** Opens a term that all have reserved. A delay before this is like one of their answers. */
+  static void open(Partition partition, Plan plan) {
+    Fence fence = Fence.opening(Fence.termOf(plan.rank()));
+    if (partition.state.fence().yieldsTo(fence)) {
+      partition.adopt(fence);
+    }
+    partition.incarnation.noteFenced();
+  }
+
+  private boolean mayListAhead(Plan plan) {
+    return plan.trustees().size() == 2
+        && !partition.state.isBad()
+        && partition.shard.peers().clusterVersion() >= ClusterVersion.RELEASE_0_6;
+  }
+
+  /**
+   * An answer that names another process under our id counts as none (R10). So does a barred
+   * node's, since the others may have removed it and opened a term that it never reserved (R13).
+   */
   private void greet(List<Integer> nodes, Consumer<Map<Integer, Standing>> then) {
     Map<Integer, Standing> answered = new TreeMap<>();
     Countdown all =
@@ -163,7 +191,9 @@ final class Fencing {
           node,
           new Body.Hello(),
           answer -> {
-            if (answer != null && partition.incarnation.isNamedBy(answer.standing())) {
+            if (answer != null
+                && partition.incarnation.isNamedBy(answer.standing())
+                && !partition.shard.peers().isBarred(node)) {
               answered.put(node, answer.standing());
             }
             all.tick();

@@ -8,9 +8,9 @@ import io.steadytail.replica.catchup.Decision.Wait;
  * <pre>
  * Copying ─▶ Copied
  *
- * Unfenced ─┬─▶ Listing ─┬─▶ Fetching ─▶ Whole
- *           ├─▶ Sifting ─┤
- *           └────────────┘
+ * Unfenced ─┬─▶ (ListingAhead) ─▶ Listing ─┬─▶ Fetching ─▶ Whole
+ *           ├─▶ Sifting ───────────────────┤
+ *           └──────────────────────────────┘
  * </pre>
  */
 sealed interface Progress {
@@ -22,6 +22,9 @@ sealed interface Progress {
 
   /** It tries to take a fence, and this is why the last try failed. */
   record Unfenced(Wait cause) implements Progress {}
+
+  /** All have reserved its term, and it lists what it has missed so far before it opens that. */
+  record ListingAhead(Plan plan) implements Progress {}
 
   /** No vote of an earlier life can combine with a later one. */
   sealed interface UnderFence extends Progress {
@@ -57,7 +60,8 @@ sealed interface Progress {
     return switch (this) {
       case Copying _ -> false;
       case Copied _ -> last instanceof Copying;
-      case Unfenced _, Sifting _, Listing _ -> last instanceof Unfenced;
+      case Unfenced _, ListingAhead _, Sifting _ -> last instanceof Unfenced;
+      case Listing _ -> last instanceof Unfenced || last instanceof ListingAhead;
       case Fetching fetching ->
           last instanceof Listing
               || (!fetching.listed() && (last instanceof Unfenced || last instanceof Sifting));

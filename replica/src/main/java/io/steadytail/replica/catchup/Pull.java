@@ -16,6 +16,7 @@ import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.peer.SlotListing;
 import io.steadytail.replica.peer.Standing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class Pull {
   private final boolean lossAccepted;
   private final BooleanSupplier wanted;
   private final Consumer<@Nullable Standing> done;
+  private final FetchWindow window;
 
   private boolean keepsCursor;
   private boolean rescanning;
@@ -78,7 +80,8 @@ final class Pull {
   private record Page(Standing standing, Body.Listing listing, Queue<Entry> left) {}
 
   /**
-   * @param listOnly if given, lacking keys are noted there and neither fetched nor passed
+   * @param listOnly if given, lacking keys are noted there and neither fetched nor passed. The pass
+   *     goes on from the last page that was noted there
    * @param lossAccepted whether an operator has accepted that this source may have lost items
    * @param done gets the standing that came with the last page, or null if the pass failed
    */
@@ -99,6 +102,7 @@ final class Pull {
     this.lossAccepted = lossAccepted;
     this.wanted = wanted;
     this.done = done;
+    window = new FetchWindow(shard.loop(), shard.settings().retryInterval().toNanos());
   }
 
   void start() {
@@ -107,7 +111,8 @@ final class Pull {
 
   /** The same, but the source need not list what a digest shows to be here. */
   void startHolding(@Nullable Digest held) {
-    list(partition.state.cursorInto(source).position(), held);
+    Position cursor = partition.state.cursorInto(source).position();
+    list(listOnly == null ? cursor : listOnly.listedTo(source, cursor), held);
   }
 
   /**
@@ -337,6 +342,20 @@ final class Pull {
 
   private void fetchNext(Page page) {
     List<Item> tombstones = new ArrayList<>();
+    List<List<Entry>> fetches = new ArrayList<>();
+    long bytes = 0;
+    while (!page.left().isEmpty() && window.hasRoom(fetches.size(), bytes)) {
+      List<Entry> values = nextValues(page, tombstones);
+      if (!values.isEmpty()) {
+        fetches.add(values);
+        bytes += bytesOf(values);
+      }
+    }
+    storeAll(tombstones, new ItemSource.Copy(page.standing()), () -> fetchAll(fetches, page));
+  }
+
+  /** Takes enough from the page for one fetch, and sets aside the tombstones among them. */
+  private List<Entry> nextValues(Page page, List<Item> tombstones) {
     List<Entry> values = new ArrayList<>();
     long bytes = 0;
     while (!page.left().isEmpty()
@@ -353,38 +372,50 @@ final class Pull {
         bytes += entry.key().length + entry.valueBytes();
       }
     }
-    Cost cost = new Cost(0, 0, bytes, bytes);
-    storeAll(
-        tombstones,
-        new ItemSource.Copy(page.standing()),
-        () -> {
-          if (values.isEmpty()) {
-            fetchRecords(page);
-          } else {
-            shard.debt().noteFetch(work, partition.isWhole());
-            shard.pacer().submit(work, cost, () -> fetch(values, lenders, page));
-          }
-        });
+    return values;
+  }
+
+  private static long bytesOf(List<Entry> values) {
+    return values.stream().mapToLong(entry -> entry.key().length + entry.valueBytes()).sum();
+  }
+
+  private void fetchAll(List<List<Entry>> fetches, Page page) {
+    if (fetches.isEmpty()) {
+      fetchRecords(page);
+      return;
+    }
+    window.open(fetches.size());
+    for (List<Entry> values : fetches) {
+      long bytes = bytesOf(values);
+      shard.debt().noteFetch(work, partition.isWhole());
+      shard.pacer().submit(work, new Cost(0, 0, bytes, bytes), () -> fetch(values, lenders, page));
+    }
+  }
+
+  private void fail() {
+    window.stop(() -> done.accept(null));
   }
 
   private void fetch(List<Entry> values, List<Integer> untried, Page page) {
     if (!wanted.getAsBoolean()) {
-      done.accept(null);
+      fail();
       return;
     }
     if (!store.replication().hasRoomForCopy(values.stream().anyMatch(this::isNew))) {
-      starve();
+      window.stop(this::starve);
       return;
     }
     if (!untried.isEmpty()) {
       borrow(values, untried, page);
       return;
     }
-    call(
+    partition.copies.fetch(
+        this::call,
         new Body.Fetch(values.stream().map(Entry::key).toList(), work),
+        _ -> wanted.getAsBoolean(),
         answer -> {
           if (answer == null || !(answer.body() instanceof Body.Items fetched)) {
-            done.accept(null);
+            fail();
             return;
           }
           count(fetched.items());
@@ -396,9 +427,9 @@ final class Pull {
                 // need.
                 skipped |= values.stream().anyMatch(this::lacks);
                 if (skipped && !lossAccepted) {
-                  done.accept(null);
+                  fail();
                 } else {
-                  fetchNext(page);
+                  window.succeed(() -> fetchNext(page));
                 }
               });
         });
@@ -409,7 +440,7 @@ final class Pull {
         () -> {
           List<Entry> left = values.stream().filter(this::lacks).toList();
           if (left.isEmpty()) {
-            fetchNext(page);
+            window.succeed(() -> fetchNext(page));
           } else {
             fetch(left, untried.subList(1, untried.size()), page);
           }
@@ -461,7 +492,7 @@ final class Pull {
 
   private void storeAll(List<Item> items, ItemSource from, Runnable then) {
     if (!wanted.getAsBoolean() || !partition.ingest.admits(from)) {
-      done.accept(null);
+      fail();
       return;
     }
     for (int i = 0; i < items.size(); i++) {
@@ -472,11 +503,11 @@ final class Pull {
         return;
       }
       if (result.isRefusal()) {
-        done.accept(null);
+        fail();
         return;
       }
       if (result.isFull()) {
-        starve();
+        window.stop(this::starve);
         return;
       }
     }
@@ -496,7 +527,28 @@ final class Pull {
     }
   }
 
+  /** Only a pass over all keys, up to the head, may take the chains' positions (S9). */
   private void endPage(Page page) {
+    SlotListing listed = page.listing().slots();
+    if (listed.equals(SlotListing.NONE) || keepsCursor || salvageable != null) {
+      passPage(page);
+      return;
+    }
+    SlotPull slots = new SlotPull(partition, source, listed);
+    slots.fetchIntents(
+        fetched -> {
+          if (fetched
+              && wanted.getAsBoolean()
+              && partition.ingest.admits(new ItemSource.Copy(page.standing()))) {
+            slots.finish(listOnly == null);
+            passPage(page);
+          } else {
+            done.accept(null);
+          }
+        });
+  }
+
+  private void passPage(Page page) {
     store.whenDurable(
         () -> {
           if (!wanted.getAsBoolean()) {
@@ -510,6 +562,9 @@ final class Pull {
               partition.reservations.narrowTo(page.listing().stranded(), page.standing());
               partition.reservations.releaseAt(source, page.listing().stranded());
             }
+          }
+          if (listOnly != null) {
+            listOnly.noteListed(source, next);
           }
           if (page.listing().last()) {
             if (listOnly == null && !keepsCursor) {

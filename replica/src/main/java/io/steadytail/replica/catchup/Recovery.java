@@ -1,5 +1,6 @@
 package io.steadytail.replica.catchup;
 
+import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.catchup.Decision.Wait;
@@ -73,6 +74,9 @@ record Recovery(Situation own) {
     if (lost.size() >= 2 && !own.accepted().containsAll(lost)) {
       return new Wait(Stage.WAITING_FOR_OPERATOR, lost);
     }
+    if (silent.size() == 1 && wouldGoOnWithout(silent.getFirst(), answered)) {
+      return new Wait(Stage.WAITING_FOR_PEERS, silent, true);
+    }
     List<Integer> awaited = own.members().unheard();
     if (awaited.isEmpty()) {
       awaited = silent.isEmpty() ? showing(answered, peer -> !peer.whole()) : silent;
@@ -80,6 +84,12 @@ record Recovery(Situation own) {
     return lost.size() >= 2 && silent.isEmpty() && !own.members().canvassed()
         ? new Decision.Canvass(Wait.forPeers(awaited))
         : Wait.forPeers(awaited);
+  }
+
+  private boolean wouldGoOnWithout(int member, Map<Integer, Standing> answered) {
+    return own.members().known()
+        && own.members().unheard().isEmpty()
+        && new Recovery(own.without(member)).lostDisks(answered).equals(List.of(member));
   }
 
   /**
@@ -264,6 +274,33 @@ record Recovery(Situation own) {
       unsure += mark > 0 || lost.contains(member) ? 1 : 0;
     }
     return unsure >= 2 ? highest : 0;
+  }
+
+  /**
+   * Whether a chain's entry may be gone although its results were read or copied (S17). One disk
+   * and one other member's memory may be all that had it. That member, or the disk's own node, then
+   * finds the other's loss as it catches up. A seal has closed the entries of the one it left out.
+   */
+  boolean mayHaveLostEntries(Plan plan, Map<Integer, Standing> answered) {
+    int out = plan.throughSeal() ? own.fence().out() : Member.NONE;
+    List<Integer> members = own.placement().members().stream().filter(node -> node != out).toList();
+    List<Integer> unsure =
+        members.stream()
+            .filter(node -> isLost(node, answered) || hasNoProof(node, answered))
+            .toList();
+    List<Integer> behind = showing(answered, peer -> !peer.whole());
+    return !unsure.isEmpty()
+        && members.stream()
+                .filter(
+                    node -> node == own.self() || behind.contains(node) || unsure.contains(node))
+                .count()
+            >= 2;
+  }
+
+  /** Whether it has restarted, and may be a snapshot that nothing shows to be one. */
+  private boolean hasNoProof(int member, Map<Integer, Standing> answered) {
+    Participation shown = participationOf(member, answered);
+    return shown != null && shown.last() != null;
   }
 
   /** What a node's copy counts for, given those that answered. Silence is nothing against it. */

@@ -49,7 +49,8 @@ public final class SealPull {
             last -> {
               busy = false;
               release.run();
-              if (last != null && mine == life) {
+              // With a claim open, the partner alone may remember a decided entry (S10).
+              if (last != null && mine == life && partition.slots.oldClaims().isEmpty()) {
                 seal.onPulled(partner, last);
               } else if (partition.isStarved()) {
                 notBeforeNanos = shard.now() + 5 * shard.settings().retryInterval().toNanos();

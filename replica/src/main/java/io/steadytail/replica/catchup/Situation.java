@@ -92,6 +92,28 @@ record Situation(
         accepted);
   }
 
+  /** As it would be if that node were removed. */
+  Situation without(int node) {
+    Map<Integer, Link> others = new TreeMap<>(links);
+    others.remove(node);
+    return new Situation(
+        self,
+        placement,
+        fence,
+        reserved,
+        purged,
+        bad,
+        unconfirmed,
+        forcedMark,
+        participation,
+        proxyHolder,
+        age,
+        well,
+        members,
+        others,
+        accepted);
+  }
+
   boolean isNewcomer() {
     return placement.newcomer() == self;
   }

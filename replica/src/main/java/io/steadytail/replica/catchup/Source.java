@@ -7,19 +7,24 @@ import io.steadytail.engine.Digest;
 import io.steadytail.engine.Digests;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.Entry;
+import io.steadytail.engine.NextPart;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Replication;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.paged.PartCopies;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.Intent;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.peer.SlotListing;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,11 +144,22 @@ public final class Source {
                       call,
                       new Body.Versions(held(copy, list.keys()), copy.purgedUpTo())));
       case Body.Fetch fetch when fetch.keys().size() <= Body.Fetch.MAX_KEYS ->
-          paced(
-              copy, call, fetch.work(), costOf(copy, fetch), () -> fetch(link, copy, call, fetch));
+          paced(copy, call, fetch.work(), costOf(copy, fetch), () -> fetch(link, copy, fetch));
+      case Body.FetchPart fetch -> fetchPart(link, copy, fetch);
       case Body.FetchRecords fetch
           when copy.replica() != null && fetch.keys().size() <= Body.Fetch.MAX_KEYS ->
           fetchRecords(link, copy, copy.replica(), fetch);
+      case Body.FetchIntent _, Body.CloseClaims _ when copy.replica() != null -> {
+        Partition replica = copy.replica();
+        Runnable task = () -> answer(link, copy, call, serveClaims(replica, call.body()));
+        paced(copy, call, Work.FOREGROUND, Cost.CPU_ONLY, task);
+      }
+      case Body.AskPositions _, Body.Bundle _ when copy.replica() != null -> {
+        Partition replica = copy.replica();
+        Consumer<Body.Answer> reply = body -> copy.whenSaved(() -> answer(link, copy, call, body));
+        Runnable task = () -> Sharing.serve(replica, call, reply);
+        paced(copy, call, Work.FOREGROUND, Cost.CPU_ONLY, task);
+      }
       default ->
           paced(
               copy,
@@ -233,7 +249,12 @@ public final class Source {
       if (left != null && left.entries().size() <= limit && left.records().size() <= limit) {
         Position head = store.replication().head();
         return new Body.Listing(
-            left.entries(), left.records(), replica.reservations.stranded(), head, true);
+            left.entries(),
+            left.records(),
+            replica.reservations.stranded(),
+            slotsOf(replica, copy),
+            head,
+            true);
       } else if (held.range() != null) {
         return new Body.Noted();
       }
@@ -262,7 +283,40 @@ public final class Source {
         (changes.next().sequence() <= records.next().sequence() ? changes : records).next();
     boolean last = changes.last() && records.last();
     Stranded stranded = last ? replica.reservations.stranded() : Stranded.NONE;
-    return new Body.Listing(changes.entries(), records.entries(), stranded, next, last);
+    SlotListing slots = last ? slotsOf(replica, copy) : SlotListing.NONE;
+    return new Body.Listing(changes.entries(), records.entries(), stranded, slots, next, last);
+  }
+
+  /** Routine pulls seldom pass an entry, so receipts would nearly always travel in vain. */
+  private static SlotListing slotsOf(Partition replica, Copy copy) {
+    return replica.slots.listing(!isRoutine(copy.call()));
+  }
+
+  private static Body.Answer serveClaims(Partition replica, Body body) {
+    if (body instanceof Body.CloseClaims close) {
+      close.claims().forEach(claim -> replica.slots.inherit(claim, null));
+    }
+    Intent intent =
+        body instanceof Body.FetchIntent fetch ? replica.slots.intentAt(fetch.claim()) : null;
+    return intent == null ? new Body.Noted() : new Body.FoundIntent(intent);
+  }
+
+  private void fetchPart(Link link, Copy copy, Body.FetchPart fetch) {
+    Exchange call = copy.call();
+    Runnable read =
+        () -> {
+          Standing standing = copy.standing();
+          Consumer<NextPart.@Nullable Part> reply =
+              part -> {
+                Body.Answer body = part == null ? new Body.Noted() : new Body.FoundPart(part);
+                shard
+                    .counters()
+                    .add(Event.REPAIR_BYTES_SERVED, part == null ? 0 : bytesOf(part.item()));
+                send(link, copy, standing, body);
+              };
+          PartCopies.readPart(shard, copy.id(), fetch.ask(), fetch.work(), reply);
+        };
+    paced(copy, call, fetch.work(), PartCopies.costOfPart(shard, copy.id(), fetch.ask()), read);
   }
 
   private void fetchRecords(Link link, Copy copy, Partition replica, Body.FetchRecords fetch) {
@@ -279,7 +333,7 @@ public final class Source {
               fetch,
               read -> {
                 var copies = new Body.Copies(read.copies(), copy.mayBeListed() && read.complete());
-                link.send(new Exchange(shard.self(), copy.id(), call.call(), standing, copies));
+                send(link, copy, standing, copies);
               });
         });
   }
@@ -296,20 +350,20 @@ public final class Source {
   }
 
   private Cost costOf(Copy copy, Body.Fetch fetch) {
-    return new ValueFetch(store, copy.id(), fetch).cost();
+    return new ValueFetch(shard, copy.id(), fetch).cost();
   }
 
-  private void fetch(Link link, Copy copy, Exchange call, Body.Fetch fetch) {
+  private void fetch(Link link, Copy copy, Body.Fetch fetch) {
     Standing standing = copy.standing();
     long deadline = shard.now() + 10 * shard.settings().retryInterval().toNanos();
-    new ValueFetch(store, copy.id(), fetch)
+    new ValueFetch(shard, copy.id(), fetch)
         .start(
             deadline,
             read -> {
               long bytes = read.items().stream().mapToLong(Source::bytesOf).sum();
               shard.counters().add(Event.REPAIR_BYTES_SERVED, bytes);
               var items = new Body.Items(read.items(), copy.mayBeListed() && read.complete());
-              link.send(new Exchange(shard.self(), copy.id(), call.call(), standing, items));
+              send(link, copy, standing, items);
             });
   }
 
@@ -348,6 +402,22 @@ public final class Source {
   }
 
   private void answer(Link link, Copy copy, Exchange call, Body.Answer body) {
-    link.send(new Exchange(shard.self(), copy.id(), call.call(), copy.standing(), body));
+    var answer = new Exchange(shard.self(), copy.id(), call.call(), copy.standing(), body);
+    send(link, copy, answer);
+  }
+
+  private void send(Link link, Copy copy, Standing standing, Body.Answer body) {
+    send(link, copy, new Exchange(shard.self(), copy.id(), copy.call().call(), standing, body));
+  }
+
+  private void send(Link link, Copy copy, Exchange answer) {
+    Partition replica = copy.replica();
+    if (replica == null || answer.body() instanceof Body.Noted) {
+      link.send(answer);
+      return;
+    }
+    var nothing =
+        new Exchange(answer.from(), copy.id(), answer.call(), answer.standing(), new Body.Noted());
+    Sharing.before(replica, copy.call(), isShared -> link.send(isShared ? answer : nothing));
   }
 }

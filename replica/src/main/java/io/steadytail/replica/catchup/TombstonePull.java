@@ -133,7 +133,6 @@ public final class TombstonePull {
       era = Math.min(era, shown.eras().clean());
     }
     if (state.purges().markCleanWhileBehind(era)) {
-      partition.save();
       partition.spreadNews();
     }
     heads.forEach(barrier::notePulled);

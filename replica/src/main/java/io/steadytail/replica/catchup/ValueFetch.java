@@ -2,11 +2,13 @@ package io.steadytail.replica.catchup;
 
 import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
+import io.steadytail.core.Patch;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.log.BulkRead;
+import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,24 +35,36 @@ final class ValueFetch {
 
   private int held;
 
-  ValueFetch(Store store, int partition, Body.Fetch fetch) {
-    this.store = store;
+  ValueFetch(ShardContext shard, int partition, Body.Fetch fetch) {
+    this(shard, partition, fetch, false);
+  }
+
+  /** With {@code inOnePiece}, even a large collection comes whole and not as a stub. */
+  ValueFetch(ShardContext shard, int partition, Body.Fetch fetch, boolean inOnePiece) {
+    this.store = shard.store();
     this.partition = partition;
     work = fetch.work();
     BulkRead bulk = store.replication().newBulkRead();
     long bytes = 0;
     for (byte[] key : fetch.keys()) {
-      boolean isCached = store.replication().isCached(partition, key);
-      Entry entry = fetch.cachedOnly() && !isCached ? null : store.get(partition, key);
-      if (entry == null) {
+      Entry entry = store.get(partition, key);
+      boolean goesInParts =
+          !inOnePiece
+              && entry != null
+              && entry.type().isPaged()
+              && shard.settings().paging().isCopiedInParts(entry.valueBytes());
+      boolean isCached = !goesInParts && store.replication().isCached(partition, key);
+      if (entry == null || (fetch.cachedOnly() && !isCached)) {
         continue;
       }
       held++;
       if (entry.isTombstone()) {
         items.add(Item.tombstone(key, entry.version()));
+      } else if (goesInParts) {
+        items.add(entry.with(Patch.stubOf(entry.version(), 0, 0, new byte[0])));
       } else if (bytes < Limits.MAX_VALUE_BYTES) {
         // Otherwise the values have grown since they were listed, and would not fit in one frame.
-        bytes += entry.valueBytes();
+        bytes += mostBytesOf(entry);
         (isCached ? cached : onDisk).add(entry);
         if (!isCached) {
           store.replication().addValue(partition, key, bulk);
@@ -61,6 +75,10 @@ final class ValueFetch {
       reads.add(read);
       read.forEachNumber(shared::set);
     }
+  }
+
+  static long mostBytesOf(Entry entry) {
+    return (entry.type().isPaged() ? 2L : 1L) * Math.max(0, entry.valueBytes()); // Pages take more.
   }
 
   Cost cost() {

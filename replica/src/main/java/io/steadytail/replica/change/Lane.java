@@ -10,7 +10,7 @@ import io.steadytail.core.Loop;
  * <p>Every step of a round carries the key's value to three replicas. Started all at once, rounds
  * would each outlast their waits and be repeated, and none would end.
  */
-final class Lane {
+public final class Lane {
   /** A step is not late while the lane's values would still be moving at 5 MB/s. */
   private static final long NANOS_PER_BYTE = 200;
 
@@ -25,7 +25,7 @@ final class Lane {
   }
 
   /** One round's place in the line, and then its share of the lane. */
-  final class Turn {
+  public final class Turn {
     private final long bytes;
     private final Runnable start;
 
@@ -34,16 +34,16 @@ final class Lane {
       this.start = start;
     }
 
-    Lane lane() {
+    public Lane lane() {
       return Lane.this;
     }
 
-    boolean isQueued() {
+    public boolean isQueued() {
       return line.contains(this);
     }
 
     /** Call it once. A turn that is still queued then never starts. */
-    void end() {
+    public void end() {
       if (!line.leave(this)) {
         runningBytes -= bytes;
         Invariant.check(runningBytes >= 0, "a turn ends once");
@@ -65,16 +65,16 @@ final class Lane {
   }
 
   /** How long a synced step has lately waited for its second vote. */
-  long stepNanos() {
+  public long stepNanos() {
     return stepNanos;
   }
 
-  void recordStep(long nanos) {
+  public void recordStep(long nanos) {
     stepNanos += (nanos - stepNanos) / 4;
   }
 
   /** How long the values that are on the move may hold up any step. */
-  long transferNanos() {
+  public long transferNanos() {
     return NANOS_PER_BYTE * runningBytes;
   }
 

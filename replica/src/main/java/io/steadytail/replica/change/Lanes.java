@@ -7,7 +7,7 @@ import io.steadytail.core.Loop;
  * closing of records that were left open. Only scripts wait behind scripts, whose rounds may wait
  * for Lua.
  */
-final class Lanes {
+public final class Lanes {
   /** What a round is charged besides its values. */
   private static final long ROUND_BYTES = 2 << 10;
 
@@ -26,7 +26,7 @@ final class Lanes {
   private final Lane upkeep;
   private long lentBytes;
 
-  Lanes(Loop loop) {
+  public Lanes(Loop loop) {
     plain = new BySize(loop);
     scripted = new BySize(loop);
     upkeep = new Lane(loop, 256 << 10);
@@ -37,7 +37,7 @@ final class Lanes {
    *
    * @param again a failed round's requests can no longer be refused, so they go first
    */
-  Lane.Turn take(long valueBytes, boolean scripts, boolean again, Runnable start) {
+  public Lane.Turn take(long valueBytes, boolean scripts, boolean again, Runnable start) {
     BySize lanes = scripts ? scripted : plain;
     Lane lane = valueBytes < LARGE_BYTES ? lanes.small() : lanes.large();
     return lane.take(ROUND_BYTES + valueBytes, again, start);
@@ -47,21 +47,21 @@ final class Lanes {
    * Whether there is room for a round's answers, which may be far longer than the value that its
    * turn was taken for. If so, it must be {@linkplain #repay repaid}. Short ones always fit.
    */
-  boolean lend(long bytes) {
+  public boolean lend(long bytes) {
     boolean fits = bytes < LARGE_BYTES || lentBytes + bytes <= MOST_LENT_BYTES;
     lentBytes += fits ? bytes : 0;
     return fits;
   }
 
-  void repay(long bytes) {
+  public void repay(long bytes) {
     lentBytes -= bytes;
   }
 
-  Lane.Turn takeForUpkeep(long valueBytes, Runnable start) {
+  public Lane.Turn takeForUpkeep(long valueBytes, Runnable start) {
     return upkeep.take(ROUND_BYTES + valueBytes, false, start);
   }
 
-  boolean isUpkeep(Lane.Turn turn) {
+  public boolean isUpkeep(Lane.Turn turn) {
     return turn.lane().equals(upkeep);
   }
 }

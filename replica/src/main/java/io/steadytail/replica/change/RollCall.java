@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A slow coordinator delays the others only briefly. Its request is left for the next round,
  * which waits twice as long, so that a distant one is not left out for ever.
  */
-final class RollCall {
+public final class RollCall {
   private static final long GRACE_NANOS = 5_000_000;
   private static final int MOST_MISSES = 6;
   private static final long MOST_GRACE_NANOS = 160_000_000;
@@ -39,26 +39,41 @@ final class RollCall {
    *     slow confirmations too, and a request that is left out loses four steps
    * @param done runs later, once, with the places in the batch that were confirmed
    */
-  RollCall(Loop loop, List<Waiting> batch, long stepNanos, Consumer<BitSet> done) {
+  public RollCall(Loop loop, List<Waiting> batch, long stepNanos, Consumer<BitSet> done) {
     this.loop = loop;
     this.batch = batch;
     this.graceNanos = Math.max(GRACE_NANOS, 2 * stepNanos);
     this.done = done;
   }
 
-  void start(List<Plan.Question> questions) {
-    for (Plan.Question question : questions) {
-      Waiting waiting = batch.get(question.place());
-      if (waiting.isAwaited(loop.nowNanos())) {
-        silent.set(question.place());
-        shownBytes += question.shownBytes();
-        waiting.ask(question, yes -> hear(question.place(), yes));
+  public void start(List<Question> questions) {
+    start(questions, new BitSet());
+  }
+
+  /** At the places in {@code standing}, a request's last question still counts. */
+  public void start(List<Question> questions, BitSet standing) {
+    for (Question question : questions) {
+      int place = question.place();
+      Waiting waiting = batch.get(place);
+      if (!waiting.isAwaited(loop.nowNanos())) {
+        continue;
+      }
+      if (standing.get(place) && waiting.isConfirmed()) {
+        confirmed.set(place);
+        continue;
+      }
+      silent.set(place);
+      shownBytes += question.shownBytes();
+      if (standing.get(place)) {
+        waiting.await(yes -> hear(place, yes));
+      } else {
+        waiting.ask(question, yes -> hear(place, yes));
       }
     }
     if (silent.isEmpty()) {
       over = true;
       loop.execute(() -> done.accept(confirmed));
-    } else if (questions.size() < batch.size()) {
+    } else if (questions.size() < batch.size() || !confirmed.isEmpty()) {
       hurry();
     } else {
       endIn(ALONE_NANOS);
@@ -66,7 +81,7 @@ final class RollCall {
   }
 
   /** Someone waits for the round who needs none of the missing confirmations. */
-  void hurry() {
+  public void hurry() {
     if (!hurried && !over) {
       hurried = true;
       int misses = silent.stream().map(i -> batch.get(i).misses).max().orElse(0);

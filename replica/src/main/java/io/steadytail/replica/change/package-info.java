@@ -1,4 +1,4 @@
-/** Conditional writes: Paxos among a key's replicas, on a hidden record (C1 to C10). */
+/** A change that a replica holds, and what is said to its coordinator. */
 @NullMarked
 package io.steadytail.replica.change;
 

@@ -10,16 +10,13 @@ import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Watermarks;
 import io.steadytail.replica.serve.Desk.Partitions;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Answers one {@link RaiseGates}, a few partitions at a time. It shows only what is saved. */
 final class GateRaising {
   private static final int PARTITIONS_PER_SLICE = 16;
-  private static final long KEEPING_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final ShardContext shard;
   private final Partitions held;
@@ -37,22 +34,11 @@ final class GateRaising {
         () ->
             forEach(
                 0, this::show, () -> done.accept(new FeedMessage.GateStates(request.id(), states)));
-    Runnable raise = () -> forEach(0, this::raise, () -> shard.store().whenDurable(answer));
     if (request.gate().equals(WriteGate.FIRST)) {
       answer.run();
-    } else if (request.gate().generation() == 0) {
-      whenKept(raise, () -> done.accept(new FeedMessage.GateStates(request.id(), List.of())));
     } else {
-      raise.run();
+      forEach(0, this::raise, () -> shard.store().whenDurable(answer));
     }
-  }
-
-  /** The first change of role must leave a trace that outlasts the data. A command asks again. */
-  private void whenKept(Runnable then, Runnable ifLate) {
-    var kept = new CompletableFuture<Runnable>();
-    shard.moves().keepRole(request.gate(), () -> kept.complete(then));
-    shard.loop().schedule(KEEPING_NANOS, () -> kept.complete(ifLate));
-    var _ = kept.thenAccept(shard.loop()::execute);
   }
 
   private void forEach(int first, Consumer<Partition> step, Runnable then) {
@@ -91,6 +77,7 @@ final class GateRaising {
         partition.gate().role() == Role.CLOSED
             && partition.isWhole()
             && !partition.reservations.prune()
+            && !partition.slots.hasClaims()
             && partition.records.open(1).isEmpty();
     states.add(
         new GateState(

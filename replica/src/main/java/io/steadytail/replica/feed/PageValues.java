@@ -4,6 +4,7 @@ import io.steadytail.core.pace.Cost;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.log.BulkRead;
+import io.steadytail.protocol.collection.PagedRows;
 import io.steadytail.protocol.feed.FeedMessage.Listed;
 import io.steadytail.replica.partition.ShardContext;
 import java.util.ArrayList;
@@ -16,11 +17,15 @@ import java.util.function.Consumer;
  */
 final class PageValues {
   private static final int LARGEST_BYTES = 256 << 10;
+
+  /** Packing so many bytes of rows takes about half a millisecond. */
+  private static final int LARGEST_IN_PAGES = 64 << 10;
+
   private static final long READ_PATIENCE_NANOS = 10_000_000_000L;
 
   private record Wanted(int partition, Entry entry, List<Listed> page, int index) {
     void fill(byte[] value) {
-      page.set(index, new Listed(entry.with(value), page.get(index).state()));
+      page.set(index, new Listed(PagedRows.packed(entry.with(value)), page.get(index).state()));
     }
 
     boolean isFilled() {
@@ -49,7 +54,7 @@ final class PageValues {
 
   /** For the page's last entry, which the store holds now. */
   void add(int partition, Entry entry, List<Listed> page) {
-    if (entry.valueBytes() <= LARGEST_BYTES) {
+    if (entry.valueBytes() <= (entry.type().isPaged() ? LARGEST_IN_PAGES : LARGEST_BYTES)) {
       wanted.add(new Wanted(partition, entry, page, page.size() - 1));
       store.replication().addValue(partition, entry.key(), bulk);
       cachedValues += store.replication().isCached(partition, entry.key()) ? 1 : 0;

@@ -202,15 +202,24 @@ public final class AgreedTime {
   }
 
   private @Nullable WatchedClock freshClockOf(int node) {
-    Peer peer = peer(node);
+    Peer peer = prover(node);
     return peer == null || !peer.clock().isFresh(partition.shard.now()) ? null : peer.clock();
   }
 
   private long provenWith(int node) {
-    Peer peer = peer(node);
+    Peer peer = prover(node);
     return peer == null || !peer.clock().isFresh(partition.shard.now())
         ? Long.MIN_VALUE
         : peer.provenMillis();
+  }
+
+  /**
+   * A replica that has missed a switch must end no life, since the new primary may have extended it
+   * (R16). Both its peers have that gate, so every reading that could prove a later time says so.
+   */
+  private @Nullable Peer prover(int node) {
+    Peer peer = peer(node);
+    return peer == null || peer.knowsOfAStandbyAfter(partition.gate()) ? null : peer;
   }
 
   private @Nullable Peer peer(int node) {

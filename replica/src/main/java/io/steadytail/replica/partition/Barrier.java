@@ -125,7 +125,7 @@ public final class Barrier {
     heads.merge(source, Level.of(peer.eras()), Level::max);
     Level direct = Level.of(state.eras()).min(leastOf(heads));
     Level relayed = whole && peer.whole() ? peer.stability().pulled() : Level.ZERO;
-    Level next = pulled.max(direct).max(relayed);
+    Level next = pulled.max(partition.slots.holdBack(direct.max(relayed)));
     if (!next.equals(pulled)) {
       pulled = next;
       changes++;

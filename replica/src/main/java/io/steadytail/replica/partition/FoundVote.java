@@ -4,6 +4,7 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.peer.Participation.Vote;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest votes that a node may have given before this process began (R4).
@@ -15,14 +16,22 @@ final class FoundVote {
   /** A later reservation was made after this process began, so no earlier one voted under it. */
   private final Map<Integer, Integer> firstReserved = new TreeMap<>();
 
+  private final int savedTerm;
   private Vote vote;
+  private boolean isConfirmed;
 
   FoundVote(Vote saved) {
     vote = saved;
+    savedTerm = saved.term();
   }
 
-  Vote vote() {
-    return vote;
+  /** Null if the disk is known to hold them, unless a member has since shown a later term. */
+  @Nullable Vote inDoubt() {
+    return isConfirmed && vote.term() == savedTerm ? null : vote;
+  }
+
+  void setConfirmed(boolean holdsThem) {
+    isConfirmed = holdsThem;
   }
 
   /**

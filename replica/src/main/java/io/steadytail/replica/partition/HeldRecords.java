@@ -28,11 +28,17 @@ public final class HeldRecords {
   /** The mark of an open record whose pin the item had not passed when it was stored. */
   public static final long PINNING = 2;
 
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
   /** Where the store keeps them. */
   public final int id;
 
   private final Partition partition;
   private final Store store;
+  private int unsynced;
+
+  /** Found only when it is needed, since asking for the head makes the store save its opening. */
+  private long lastSequence = UNKNOWN;
 
   HeldRecords(Partition partition) {
     this.partition = partition;
@@ -53,6 +59,25 @@ public final class HeldRecords {
   public boolean isDurable(byte[] key) {
     Entry record = get(key);
     return newestRank(key).equals(record == null ? Version.ABSENT : record.version());
+  }
+
+  /** Whether no record of any key is on its way to the disk. */
+  public boolean areAllDurable() {
+    return unsynced == 0;
+  }
+
+  void noteTaken() {
+    unsynced++;
+    lastSequence = UNKNOWN;
+    store.whenDurable(() -> unsynced--);
+  }
+
+  /** A peer that has pulled the log up to here has had every record. */
+  public long lastSequence() {
+    if (lastSequence == UNKNOWN && areAllDurable()) {
+      lastSequence = store.replication().head().sequence();
+    }
+    return lastSequence;
   }
 
   public boolean isEmpty() {

@@ -3,6 +3,8 @@ package io.steadytail.replica.partition;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Group;
+import io.steadytail.engine.Staging;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.WritableStore;
 import io.steadytail.protocol.map.Placement;
@@ -53,7 +55,9 @@ public final class Ingest {
     /** It was not reserved or read among the voters that this replica is now one of. */
     OTHER_FENCE,
     /** This replica is sealed out, and only one of the other two is known to have reached it. */
-    UNSHARED;
+    UNSHARED,
+    /** It is a patch of a version that this replica does not have. */
+    NO_BASE;
 
     public boolean isFull() {
       return this == DISK_FULL || this == INDEX_FULL;
@@ -88,9 +92,16 @@ public final class Ingest {
   }
 
   public Result take(Item item, ItemSource source, Work work) {
+    return take(item, null, source, work);
+  }
+
+  /** With a staging, the item is the last part of a copy whose pages that holds (P6). */
+  public Result take(Item item, @Nullable Staging staged, ItemSource source, Work work) {
     Result refusal = refusal(partition.id, item, source);
     if (refusal != null) {
       return refusal;
+    } else if (staged == null && store.paged().lacksBaseOf(partition.id, item)) {
+      return Result.NO_BASE;
     }
     hasCopied |= source instanceof ItemSource.Copy;
     if (!(source instanceof ItemSource.Own)) {
@@ -98,6 +109,9 @@ public final class Ingest {
     }
     if (item.version().isExpiry()) {
       onExpiry.accept(item);
+    }
+    if (staged != null) {
+      return resultOf(store.putStaged(item, staged, work));
     }
     boolean isReadFirst = Placement.firstToRead(Slots.of(item.key()), MEMBERS) == partition.place();
     return resultOf(
@@ -115,6 +129,49 @@ public final class Ingest {
             ? Result.STORED
             : partition.records.closing(item.key(), () -> take(item, source, work));
     return result != Result.STORED || record == null ? result : takeRecord(record, source, work);
+  }
+
+  /** Stores a decided entry's items with its position, or nothing (S5). */
+  public Result take(Group group, ItemSource.Decided source, boolean admitted) {
+    Result refusal = state.isSetAside() ? Result.OTHER_FENCE : refusal(source);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (!holdsBasesOf(group.items())) {
+      return Result.NO_BASE;
+    }
+    group.items().forEach(partition.proxy::onTaking);
+    // An order may follow only the patches whose base has been checked.
+    List<Item> patches = group.items().stream().filter(this::isNewPatch).toList();
+    Result result = resultOf(store.putTogether(group, admitted));
+    if (result == Result.STORED) {
+      patches.forEach(patch -> partition.shard.orders().onPatch(partition, patch));
+    }
+    return result;
+  }
+
+  private boolean isNewPatch(Item item) {
+    return item.type().isPaged()
+        && !store.newestAccepted(partition.id, item.key()).isAtLeast(item.version());
+  }
+
+  /** Whether it has the version that each patch among them was made on, or needs none (P2). */
+  public boolean holdsBasesOf(List<Item> items) {
+    return items.stream().noneMatch(item -> store.paged().lacksBaseOf(partition.id, item));
+  }
+
+  /** Stores a peer's items all at once, or none (S13). They may draw on the reserve. */
+  public Result take(Group group, ItemSource.Copy source) {
+    for (Item item : group.items()) {
+      Result refusal = refusal(partition.id, item, source);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    hasCopied = true;
+    group.items().forEach(partition.proxy::onTaking);
+    group.items().stream().filter(item -> item.version().isExpiry()).forEach(onExpiry);
+    return resultOf(store.putTogether(group, true));
   }
 
   /** Whether only a lack of room would keep the item out now. */
@@ -170,7 +227,12 @@ public final class Ingest {
     if (refusal != null) {
       return refusal;
     }
-    Supplier<Store.Put> put = () -> store.put(records.id, record, work);
+    Supplier<Store.Put> put =
+        () -> {
+          Store.Put taken = store.put(records.id, record, work);
+          records.noteTaken();
+          return taken;
+        };
     // A peer that missed the end of a round can lift its pin only by another, which starts so.
     return resultOf(
         record.expiresAtMillis() == HeldRecords.PINNING && records.get(record.key()) != null
@@ -198,6 +260,9 @@ public final class Ingest {
       case ItemSource.Coordinator(int era, _) -> refusalOfEra(era);
       case ItemSource.Proposal(int era) -> refusalOfRound(era);
       case ItemSource.Commit(int era, _) -> refusalOfRound(era);
+      // Not by admission, since eras leap at an accepted loss while entries are under way.
+      case ItemSource.Decided(int era, long fence) ->
+          era < state.eras().purged() ? Result.OLD_ERA : refusalOfFence(fence);
       case ItemSource.Copy(Standing peer, _) -> {
         if (state.eras().missedPurge() || partition.missedPurge(peer)) {
           yield Result.OLD_ERA;
@@ -229,6 +294,7 @@ public final class Ingest {
           partition.reservations.hasLapsed(item.version()) ? Result.LAPSED : refusalOfFence(fence);
       case ItemSource.Proposal _ -> isRecord ? null : Result.OTHER_FENCE;
       case ItemSource.Commit(_, long fence) -> isRecord ? null : refusalOfFence(fence);
+      case ItemSource.Decided _ -> null;
       case ItemSource.Copy copy -> isRecord || isShared(item, copy) ? null : Result.UNSHARED;
       case ItemSource.Own _ -> isExpiryOfHeld(place, item) ? null : Result.OLD_ERA;
     };

@@ -18,6 +18,9 @@ public sealed interface ItemSource {
   /** A round's commit, under the era and the fence of its promises. */
   record Commit(int era, long fence) implements ItemSource {}
 
+  /** A decided entry of a chain, made in this era and sent under this fence (S5). */
+  record Decided(int era, long fence) implements ItemSource {}
+
   /**
    * Another node's copy, read under this standing.
    *

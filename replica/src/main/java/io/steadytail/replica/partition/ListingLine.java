@@ -5,11 +5,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * The order in which partitions that have fenced list what they missed.
+ * The order in which partitions list what they missed.
  *
- * <p>From its fence to its first vote, a partition's other two replicas have no seal. Each read
- * that finds them apart then waits for a write-back. Nearly all such reads are of a few hot keys,
- * and they ask this replica first. So the partitions that are asked most go ahead.
+ * <p>Until its first vote, a partition has two voters. Unless those had sealed, each read that
+ * finds them apart waits for a write-back. Nearly all such reads are of a few hot keys, and they
+ * ask this replica first. So the partitions that are asked most go ahead.
  */
 public final class ListingLine {
   /** A hot key's readers ask so often in a moment, and a usual partition's in some seconds. */

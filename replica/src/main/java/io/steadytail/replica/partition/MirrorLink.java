@@ -1,11 +1,9 @@
 package io.steadytail.replica.partition;
 
-import io.steadytail.core.ClusterVersion;
 import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.net.ForwardingLink;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Rights;
-import io.steadytail.protocol.quorum.Reply;
 
 /** The link of one request that came under a term (R16). */
 public record MirrorLink(Link link, long term) implements ForwardingLink {
@@ -17,12 +15,5 @@ public record MirrorLink(Link link, long term) implements ForwardingLink {
 
   static long termOf(Link link) {
     return link instanceof MirrorLink mirror ? mirror.term : WriteGate.NO_TERM;
-  }
-
-  /** What a writer that the gate keeps out is told. An older client knows no better word. */
-  public static Reply.Reason refusalFor(Link link) {
-    return link.versions().newest() < ClusterVersion.FEED
-        ? Reply.Reason.FORBIDDEN
-        : Reply.Reason.READ_ONLY;
   }
 }

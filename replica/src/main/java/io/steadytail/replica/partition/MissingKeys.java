@@ -2,6 +2,9 @@ package io.steadytail.replica.partition;
 
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
+import io.steadytail.engine.Position;
+import java.util.HashMap;
+import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It keeps only a hash and a counter for each. Both err toward abstaining: keys that collide
  * share the higher counter, and a key is released only by a counter above the listed one.
+ *
+ * <p>Invariant: each version in a peer's history up to {@link #listedTo} is held or noted here. So
+ * the keys and those positions are only ever forgotten together.
  */
 public final class MissingKeys {
   private static final long NONE = -1;
 
   private final Budget budget;
+  private final Map<Integer, Position> listedTo = new HashMap<>();
   private @Nullable Long2LongHashMap counters;
 
   /** Bounds the heap that one shard's partitions spend on this. */
@@ -60,6 +67,16 @@ public final class MissingKeys {
         && counters.get(slot(key)) >= (local == null ? 0 : local.version().counter());
   }
 
+  /** Call it once all that is lacking from the peer's history up to there has been added. */
+  public void noteListed(int peer, Position upTo) {
+    listedTo.put(peer, upTo);
+  }
+
+  /** Where a listing of the peer's history goes on, given the cursor into it. */
+  public Position listedTo(int peer, Position cursor) {
+    return listedTo.getOrDefault(peer, cursor);
+  }
+
   public boolean isFull() {
     return budget.keysLeft == 0;
   }
@@ -71,6 +88,7 @@ public final class MissingKeys {
   public void clear() {
     budget.keysLeft += size();
     counters = null;
+    listedTo.clear();
   }
 
   /** Never negative, so never the map's mark for an empty slot. */

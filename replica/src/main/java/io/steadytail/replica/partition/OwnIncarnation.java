@@ -2,6 +2,7 @@ package io.steadytail.replica.partition;
 
 import static java.util.Objects.requireNonNull;
 
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Invariant;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.peer.AcceptedLoss;
@@ -38,6 +39,7 @@ public final class OwnIncarnation {
   /** From its first fence on, a higher bid from its own disk is a successor's too. */
   private boolean established;
 
+  private boolean isCounted;
   private boolean stalled;
   private long bidNanos;
 
@@ -106,9 +108,7 @@ public final class OwnIncarnation {
   /** Its sources save the new count before they list anything, and so before it votes. */
   public void noteFenced() {
     PartitionState state = partition.state;
-    if (fencedAttempt == NEVER) {
-      state.countStart();
-    }
+    countStart();
     fencedAttempt = partition.attempt();
     removedAtFence = removedMember();
     Incarnation own = requireNonNull(state.incarnations().of(self()));
@@ -116,12 +116,23 @@ public final class OwnIncarnation {
     partition.save();
   }
 
+  /** Call it once this process has ended the others' seal, or has its fence. */
+  public void countStart() {
+    if (!isCounted) {
+      isCounted = true;
+      partition.state.countStart();
+    }
+  }
+
   /** Brings the state's {@link Participation} up to date, before it is saved. */
   void noteParticipation() {
     PartitionState state = partition.state;
     if (partition.isWhole()) {
       Fence fence = state.fence();
-      state.votes().noteMayVote(fence, fence.excludesSomeone() ? fence.out() : removedMember());
+      // Under an escrow it may take the third back, in a term that its partner never hears of.
+      boolean staysOut = fence.excludesSomeone() && state.escrow() == null;
+      state.votes().noteWhole(fence, partition.shard.store().replication().opening());
+      state.votes().noteMayVote(fence, staysOut ? fence.out() : removedMember());
     } else if (fencedAttempt == partition.attempt()) {
       // A restart forgets an operator's word. The doubt must then return, or no loss is recorded.
       boolean restsOnWord = partition.accepted.held().mark() > state.watermarks().loss().mark();
@@ -129,6 +140,17 @@ public final class OwnIncarnation {
       if (state.isBad() && !restsOnWord) {
         state.votes().noteRebuilding(state.fence());
       }
+    }
+  }
+
+  /** A peer that names this process may show that no earlier one voted past what the disk holds. */
+  public void checkContinuity(int from, Standing peer) {
+    if (!partition.isWhole()
+        && isNamedBy(peer)
+        && partition.isGood(peer)
+        && partition.sources().contains(from)
+        && partition.shard.peers().clusterVersion() >= ClusterVersion.RELEASE_0_6) {
+      partition.state.votes().noteWordOf(from, peer, self());
     }
   }
 
@@ -144,7 +166,7 @@ public final class OwnIncarnation {
    * one has yet to outlast two hurried eras.
    */
   public boolean mayDieSoon() {
-    return fencedAttempt == NEVER
+    return !isCounted
         && partition.state.fruitlessStarts() >= STARTS_OF_A_CRASH_LOOP
         && partition.shard.now() - bidNanos
             < partition.shard.settings().eraInterval().toNanos() / 4;

@@ -13,6 +13,7 @@ import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.quorum.Reply.Held.Role;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.paged.PartCopies;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
@@ -22,6 +23,7 @@ import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Watermarks;
+import io.steadytail.replica.slot.SlotLogs;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,10 +56,12 @@ public final class Partition {
   public final MissingKeys missing;
 
   public final HeldRecords records;
+  public final SlotLogs slots;
   public final Reservations reservations;
   public final Barrier barrier;
   public final Ingest ingest;
   public final ProxyVote proxy;
+  public final PartCopies copies = new PartCopies(this);
   public final AcceptedDisks accepted = new AcceptedDisks(this);
 
   /** The peers from which a pull has found no room here, since one last reached their heads. */
@@ -81,6 +85,7 @@ public final class Partition {
   /** Its place among the members. A newcomer stands in its leaver's. */
   private int place;
 
+  private boolean unsaved;
   private int savesInFlight;
   private boolean closed;
   private boolean admitsWrites = true;
@@ -96,11 +101,17 @@ public final class Partition {
     this.onAnswer = onAnswer;
     this.missing = new MissingKeys(shard.missingBudget());
     this.records = new HeldRecords(this);
+    this.slots = new SlotLogs(this);
     this.reservations = new Reservations(this);
     this.ingest = new Ingest(this);
     this.proxy = new ProxyVote(this);
     this.barrier = new Barrier(this);
     this.stamp = new Stamp(0, 0, 0);
+    state.onUnsaved(() -> unsaved = !closed);
+    state.onBad(slots::forget);
+    if (state.isBad() && !state.isOnlyCopied()) {
+      slots.forget();
+    }
     derive();
   }
 
@@ -136,6 +147,9 @@ public final class Partition {
     }
     knowsEveryVersion = hasEveryVersion;
     whole = hasEveryValue;
+    if (whole) {
+      slots.endCatchUp();
+    }
     // Becoming whole changes the state, and is about to be saved.
     if (!hasEveryVersion || (!hasEveryValue && !isSaving())) {
       renewReadStamp();
@@ -151,6 +165,7 @@ public final class Partition {
     attempt++;
     readStamp.forget();
     proxy.end();
+    slots.endCatchUp();
     reservations.forgetOpen();
   }
 
@@ -165,12 +180,17 @@ public final class Partition {
 
   /** What its vote on a key counts for, under that stamp. */
   public Role roleForReads(byte[] key) {
-    if (!holdsEveryWrite()) {
+    if (!boundsReads()) {
       return Role.VOTER;
     } else if (proxy.covers(key)) {
       return Role.PROXY;
     }
     return !isSaving() || readStamp.wasSealed() ? Role.SEALED : Role.VOTER;
+  }
+
+  /** Whether no read that counts its vote need return a newer version than it holds (R3). */
+  boolean boundsReads() {
+    return whole && state.holdsWritesUpToItsFence();
   }
 
   public boolean admitsWrites() {
@@ -184,6 +204,11 @@ public final class Partition {
 
   public WriteGate gate() {
     return gate;
+  }
+
+  /** Only the source knows whether a life was extended, so a standby awaits its delete (R16). */
+  public boolean endsLives() {
+    return gate.role() != WriteGate.Role.STANDBY;
   }
 
   /** Whether the gate lets a write begin that came on this link (R16). */
@@ -225,6 +250,7 @@ public final class Partition {
     Replication held = shard.store().replication();
     return held.versionSum(id)
         + held.versionSum(records.id)
+        + slots.sum()
         + Objects.hash(stamp, state.eras(), state.watermarks());
   }
 
@@ -278,11 +304,13 @@ public final class Partition {
   }
 
   /**
-   * Whether what a peer does not list can't come back from that node (R1). A known-bad disk that
-   * has not fenced may stand in for the real one, which nothing would then mark as an old copy.
+   * Whether what a peer does not list can't come back from that node (R1). A known-bad disk or a
+   * snapshot that has not fenced may stand in for the real one, which nothing would then mark as an
+   * old copy.
    */
   public boolean showsAllItHas(Standing peer) {
-    return !missedPurge(peer) && (!peer.bad() || peer.presence().fenced());
+    boolean mayStandIn = peer.bad() || peer.hasNoProof();
+    return !missedPurge(peer) && (!mayStandIn || peer.presence().fenced());
   }
 
   /** Whether a peer's disk is not known bad (R4). */
@@ -307,7 +335,6 @@ public final class Partition {
     if (whole) {
       state.noteWhole();
     }
-    save();
     spreadNews();
   }
 
@@ -342,8 +369,19 @@ public final class Partition {
         });
   }
 
-  /** Saves the state, and holds back messages and votes for writes until it is durable. */
+  /** A change is saved before anything shows it, and at the latest by the next tick. */
+  public void saveIfChanged() {
+    if (unsaved) {
+      save();
+    }
+  }
+
+  /**
+   * Saves the state, and holds back messages and votes for writes until it is durable. A transition
+   * needs this call only to take effect at once, or to precede something else in the log.
+   */
   public void save() {
+    unsaved = false;
     derive();
     saveCursors();
     savesInFlight++;
@@ -360,11 +398,13 @@ public final class Partition {
     }
   }
 
+  /** Whether the state has changes that are not durable yet. */
   public boolean isSaving() {
-    return savesInFlight > 0;
+    return unsaved || savesInFlight > 0;
   }
 
   public void whenSaved(Runnable task) {
+    saveIfChanged();
     if (isSaving()) {
       shard.store().whenDurable(() -> whenSaved(task));
     } else {
@@ -479,7 +519,7 @@ public final class Partition {
   }
 
   private void onSaved() {
-    if (--savesInFlight == 0) {
+    if (--savesInFlight == 0 && !unsaved) {
       renewReadStamp();
     }
   }
@@ -504,6 +544,9 @@ public final class Partition {
     }
     floor = state.eras().floor();
     gate = state.watermarks().gate();
+    if (!state.isSetAside()) {
+      shard.peers().noteGate(gate);
+    }
     stamp =
         new Stamp(
             placement.epoch(),

@@ -2,6 +2,7 @@ package io.steadytail.replica.partition;
 
 import io.steadytail.core.Invariant;
 import io.steadytail.engine.Position;
+import io.steadytail.engine.Replication;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.partition.QuorumMode.Escrowed;
 import io.steadytail.replica.partition.QuorumMode.Excluding;
@@ -26,8 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica keeps on disk about a partition, besides its items, and every way in which that
- * changes. {@link Standing} and {@link Tenure} describe what peers see. The caller of a transition
- * saves the result.
+ * changes. {@link Standing} and {@link Tenure} describe what peers see. A transition marks the
+ * state unsaved, and a running replica's {@link Partition} then shows it to nobody until it is
+ * saved. Cursors, purge marks and notes on votes change without that mark, and go with the next
+ * save.
  *
  * <p>Invariant: a seal, plain or in escrow, implies that the fence excludes a member, that no later
  * term is reserved, and that the disk is good.
@@ -47,7 +50,7 @@ public final class PartitionState {
   private long forcedMark;
   private long lastWholeRank;
   private boolean mayHaveLostState;
-  private final PurgeProgress purges = new PurgeProgress();
+  private final PurgeProgress purges = new PurgeProgress(this::markUnsaved);
   private int fruitlessStarts;
   private Watermarks watermarks = Watermarks.FIRST;
   private Incarnations incarnations = Incarnations.NONE;
@@ -61,8 +64,14 @@ public final class PartitionState {
   /** Not saved: the placement under which this very process founded the copy, until it is whole. */
   private @Nullable Placement foundedUnder;
 
+  /** Not saved: the fence under which it held every write, until a reservation ended its seal. */
+  private @Nullable Fence lastSealed;
+
   /** What has been saved in this life, which no later state may fall short of. */
   private Tenure savedTenure;
+
+  private Runnable onUnsaved = () -> {};
+  private Runnable onBad = () -> {};
 
   /** Only founders start with good disks, and only they need nobody's word for being members. */
   public PartitionState(Placement placement, boolean bad) {
@@ -99,11 +108,13 @@ public final class PartitionState {
   public void ratify(int handedOverAt, boolean isBound) {
     since = handedOverAt;
     pledged = isBound;
+    markUnsaved();
   }
 
   /** For a copy with no running replica. */
   public void place(Placement next) {
     placement = next;
+    markUnsaved();
   }
 
   /** For a running replica, which forgets the nodes that have left. */
@@ -111,6 +122,7 @@ public final class PartitionState {
     placement = next;
     cursors.keySet().retainAll(next.members());
     incarnations = incarnations.only(next.holders());
+    markUnsaved();
   }
 
   // What is known against the disk (R4).
@@ -143,14 +155,25 @@ public final class PartitionState {
     return forcedMark;
   }
 
+  /**
+   * @param isCurrent whether an operator has promised that the disk is no snapshot
+   */
+  public void noteStart(Replication store, boolean isCurrent) {
+    votes.noteOpening(store);
+    if (!isCurrent || isBad() || votes.proxyHolder() != null) {
+      markRestarted();
+    }
+  }
+
   /** No running process vouches for the disk, which may have been put back to a snapshot. */
-  public void markRestarted() {
+  void markRestarted() {
     votes.markRestarted(fence, isBad());
   }
 
   public void leaveProxyWith(long life) {
     markRestarted();
     votes.leaveProxyWith(life);
+    markUnsaved();
   }
 
   /** A later state of this disk may have voted in any term that the peer had reserved. */
@@ -160,16 +183,23 @@ public final class PartitionState {
   }
 
   public void markBad() {
+    votes.endContinuity();
     if (trust != DiskTrust.SET_ASIDE) {
-      trust = DiskTrust.INCOMPLETE;
+      changeTrust(DiskTrust.INCOMPLETE);
     }
     endSeal();
+    onBad.run();
+  }
+
+  void onBad(Runnable listener) {
+    onBad = listener;
   }
 
   public void markCopied() {
+    votes.endContinuity();
     votes.forgetRebuild();
     if (trust == DiskTrust.GOOD) {
-      trust = DiskTrust.COPIED;
+      changeTrust(DiskTrust.COPIED);
     }
     endSeal();
   }
@@ -177,7 +207,7 @@ public final class PartitionState {
   /** Takes back {@link #markCopied}, if that is all that is known against it. */
   public void vouchFor(long wallMillis) {
     if (trust == DiskTrust.COPIED) {
-      trust = DiskTrust.GOOD;
+      changeTrust(DiskTrust.GOOD);
       forcedMark = watermarks.loss().nextUncountedMark(wallMillis);
     }
   }
@@ -185,7 +215,7 @@ public final class PartitionState {
   /** Others are about to go by its being bad, so no operator may take that back. */
   public void beginCatchUp() {
     if (trust == DiskTrust.COPIED) {
-      trust = DiskTrust.INCOMPLETE;
+      changeTrust(DiskTrust.INCOMPLETE);
     }
   }
 
@@ -218,13 +248,13 @@ public final class PartitionState {
 
   public void setAside() {
     markDamaged();
-    trust = DiskTrust.SET_ASIDE;
+    changeTrust(DiskTrust.SET_ASIDE);
   }
 
   /** The items of a copy that was set aside have been dropped. */
   public void markDiscarded() {
     Invariant.check(isSetAside(), "only a copy that is set aside is discarded");
-    trust = DiskTrust.INCOMPLETE;
+    changeTrust(DiskTrust.INCOMPLETE);
   }
 
   /** Ends a catch-up, which leaves the disk good and clean. */
@@ -233,7 +263,7 @@ public final class PartitionState {
     Invariant.check(since != Tenure.HEARSAY, "only a map's word makes no copy good");
     Invariant.check(!isSetAside(), "a copy that is set aside never joins the others");
     doubt.forgetCanvass();
-    trust = DiskTrust.GOOD;
+    changeTrust(DiskTrust.GOOD);
     if (throughSeal) {
       seal();
     }
@@ -245,6 +275,14 @@ public final class PartitionState {
     mayHaveLostState = false;
     foundedUnder = null;
     purges.markClean(eras().admission());
+    markUnsaved();
+  }
+
+  private void changeTrust(DiskTrust next) {
+    if (trust != next) {
+      trust = next;
+      markUnsaved();
+    }
   }
 
   void noteWhole() {
@@ -289,10 +327,22 @@ public final class PartitionState {
     return isSealed() || (mode instanceof Escrowed(Escrow escrow) && escrow.pulled());
   }
 
+  /**
+   * Whether it holds every write that was acknowledged under its fence or an earlier one. A read
+   * needs no more (R3): its two votes under that fence show that no later one had been used.
+   */
+  public boolean holdsWritesUpToItsFence() {
+    return holdsEveryWrite() || fence.equals(lastSealed);
+  }
+
   /** Ends the seal: once the term opens, writes may be acknowledged without this replica. */
   public void reserve(int term) {
     Invariant.check(term > reserved, "reservations only rise");
+    if (holdsEveryWrite()) {
+      lastSealed = fence;
+    }
     reserved = term;
+    markUnsaved();
     beginCatchUp();
     endSeal();
   }
@@ -304,6 +354,7 @@ public final class PartitionState {
       reserve(next.term());
     }
     fence = next;
+    markUnsaved();
     if (held != null && reserved == next.term()) {
       changeEscrow(held);
     } else if (!isSealed()) {
@@ -311,10 +362,16 @@ public final class PartitionState {
     }
   }
 
-  /** It holds every acknowledged write, and has a part in each later one of this term. */
+  /**
+   * It holds every acknowledged write, and has a part in each later one of this term. The record of
+   * that outlasts the seal, and counts on the next term being reserved here. So an escrow leaves no
+   * such record: its partner may open the next term alone.
+   */
   public void seal() {
+    checkMayBeSealed();
     mode = new Sealed();
-    noteSeal();
+    votes.noteHoldsTermsBelow(fence.term() + 1);
+    markUnsaved();
   }
 
   /** Null gives the escrow up, after which a plain seal needs another pull. */
@@ -323,16 +380,10 @@ public final class PartitionState {
     if (next == null) {
       endSeal();
     } else {
+      checkMayBeSealed();
       mode = new Escrowed(next);
-      noteSeal();
     }
-  }
-
-  /** What a seal has brought stays when the seal ends. */
-  private void noteSeal() {
-    if (holdsEveryWrite()) {
-      votes.noteHoldsTermsBelow(fence.term() + 1);
-    }
+    markUnsaved();
   }
 
   private void endSeal() {
@@ -346,19 +397,23 @@ public final class PartitionState {
   }
 
   void record(int node, Incarnation bid) {
-    incarnations = incarnations.with(node, bid);
+    changeIncarnations(incarnations.with(node, bid));
   }
 
   /** Counts a fence for a node that takes none itself, so that its other disks show as old. */
   public void countFenceOf(int node, long life) {
-    incarnations = incarnations.leavingOnly(node, life);
+    changeIncarnations(incarnations.leavingOnly(node, life));
   }
 
   /** Returns whether anything rose. */
   public boolean inherit(Incarnations shown) {
+    return changeIncarnations(incarnations.inheriting(shown, placement.holders()));
+  }
+
+  private boolean changeIncarnations(Incarnations next) {
     Incarnations before = incarnations;
-    incarnations = before.inheriting(shown, placement.holders());
-    return !incarnations.equals(before);
+    incarnations = next;
+    return markUnsavedIf(!next.equals(before));
   }
 
   /** Whether this very process founded the copy, and has yet to be whole. */
@@ -402,6 +457,7 @@ public final class PartitionState {
 
   void countStart() {
     fruitlessStarts++;
+    markUnsaved();
   }
 
   // Reserved versions (R1), and losses (R11).
@@ -415,7 +471,7 @@ public final class PartitionState {
     Watermarks before = watermarks;
     watermarks = before.inheriting(shown);
     votes.noteCeilingRose(watermarks.ceiling() - before.ceiling());
-    return !watermarks.equals(before);
+    return markUnsavedIf(!watermarks.equals(before));
   }
 
   /** What was last saved of those that {@link Reservations} keeps. */
@@ -430,7 +486,7 @@ public final class PartitionState {
   /** For a copy that an accepted loss left out: what it remembers is of disks that are gone. */
   public void forgetLostDisks() {
     cursors.clear(); // They would make the new disks seem old.
-    incarnations = incarnations.withoutFences();
+    changeIncarnations(incarnations.withoutFences());
   }
 
   // How far it has pulled from each peer.
@@ -456,14 +512,34 @@ public final class PartitionState {
 
   // Saving.
 
+  void onUnsaved(Runnable listener) {
+    onUnsaved = listener;
+  }
+
+  private void markUnsaved() {
+    onUnsaved.run();
+  }
+
+  private boolean markUnsavedIf(boolean changed) {
+    if (changed) {
+      markUnsaved();
+    }
+    return changed;
+  }
+
+  private void checkMayBeSealed() {
+    Invariant.check(
+        fence.excludesSomeone() && reserved == fence.term() && !isBad(),
+        "only a good disk is sealed, under a fence that still excludes the third");
+  }
+
   /** Stops the node, rather than let it save what its peers would then trust. */
   void checkBeforeSaving(int self) {
     Invariant.check(fence.term() <= reserved, "a term is reserved before it opens");
     Invariant.check(fence.out() != self, "a replica never excludes itself");
-    Invariant.check(
-        (!isSealed() && escrow() == null)
-            || (fence.excludesSomeone() && reserved == fence.term() && !isBad()),
-        "only a good disk is sealed, under a fence that still excludes the third");
+    if (isSealed() || escrow() != null) {
+      checkMayBeSealed();
+    }
     Invariant.check(isBad() || !eras().missedPurge(), "a copy that missed a purge is known bad");
     purges.checkBeforeSaving();
     Invariant.check(
@@ -523,9 +599,13 @@ public final class PartitionState {
     state.fence = Protos.read(in.getFence());
     state.reserved = in.getReserved();
     state.votes.readFrom(in, state.fence);
-    state.changeEscrow(in.hasEscrow() ? Protos.read(in.getEscrow()) : null);
     if (in.getSealed()) {
-      state.seal();
+      state.mode = new Sealed();
+      state.votes.noteHoldsTermsBelow(state.fence.term() + 1); // Older states lack the record.
+    } else if (in.hasEscrow()) {
+      state.mode = new Escrowed(Protos.read(in.getEscrow()));
+    } else {
+      state.endSeal();
     }
     state.purges.readFrom(in);
     state.watermarks = Protos.read(in.getWatermarks());

@@ -22,22 +22,26 @@ public final class PurgeProgress {
   /** What has been saved in this life, which no later state may fall short of. */
   private Eras savedEras = Eras.FIRST;
 
-  PurgeProgress() {}
+  private final Runnable markUnsaved;
+
+  PurgeProgress(Runnable markUnsaved) {
+    this.markUnsaved = markUnsaved;
+  }
 
   Eras eras() {
     return eras;
   }
 
   void inherit(Eras shown) {
-    eras = eras.inheriting(shown);
+    change(eras.inheriting(shown));
   }
 
   void markOldCopy() {
-    eras = eras.ofOldCopy();
+    change(eras.ofOldCopy());
   }
 
   public void markClean(int era) {
-    eras = eras.withClean(era);
+    change(eras.withClean(era));
   }
 
   /** It has dropped what the others purged or went on without, but may still lack items. */
@@ -53,6 +57,9 @@ public final class PurgeProgress {
     boolean changes = era > eras.clean() || completeUpTo == Stability.COMPLETE;
     markClean(Math.max(eras.clean(), era));
     completeUpTo = Math.min(completeUpTo, eras.forgotten());
+    if (changes) {
+      markUnsaved.run();
+    }
     return changes;
   }
 
@@ -91,19 +98,19 @@ public final class PurgeProgress {
   }
 
   public void beginEra() {
-    eras = eras.next();
+    change(eras.next());
   }
 
   public void raiseFloor(long floor) {
-    eras = eras.withFloor(floor);
+    change(eras.withFloor(floor));
   }
 
   public void settlePurge(int era, long floor) {
-    eras = eras.purging(era, floor);
+    change(eras.purging(era, floor));
   }
 
   public void forgetUpTo(long counter) {
-    eras = eras.forgetting(counter);
+    change(eras.forgetting(counter));
   }
 
   /**
@@ -112,9 +119,16 @@ public final class PurgeProgress {
    */
   public void forgetErasPastLeapOf(AcceptedLoss loss) {
     if (eras.admission() >= AcceptedLoss.erasAfter(loss.mark()).admission()) {
-      eras = Eras.FIRST;
+      change(Eras.FIRST);
       savedEras = eras;
       mark = null;
+    }
+  }
+
+  private void change(Eras next) {
+    if (!next.equals(eras)) {
+      eras = next;
+      markUnsaved.run();
     }
   }
 

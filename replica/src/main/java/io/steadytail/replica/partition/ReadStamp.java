@@ -37,7 +37,7 @@ final class ReadStamp {
   void onSaved() {
     stamp = partition.stamp();
     placement = partition.state.placement();
-    sealed = partition.holdsEveryWrite();
+    sealed = partition.boundsReads();
   }
 
   void onPeersFence() {

@@ -254,6 +254,11 @@ public final class Reservations {
     return !stranded.isEmpty();
   }
 
+  /** They were reserved under an earlier fence, so any pull of all under this one ends them. */
+  public boolean hasProofForStranded() {
+    return proven() >= 0 && !partition.state.fence().excludesSomeone();
+  }
+
   /** As {@link #forgetOpenUpTo}. */
   public void forgetStranded() {
     stranded.clear();
@@ -270,8 +275,10 @@ public final class Reservations {
    * the listing is for.
    */
   public void inherit(Stranded ofPeer) {
-    // One that holds every write knows them all, and a partner may overstate them.
-    if (!partition.holdsEveryWrite()) {
+    // One that holds every write knows them all, and a partner may overstate them. A seal that has
+    // outlasted a restart was saved with them. If one with a proof took them until its next tick,
+    // the three could hand them round for ever.
+    if (!partition.holdsEveryWrite() && !partition.state.isSealed() && !hasProofForStranded()) {
       strandUnlessEnded(ofPeer);
     }
   }
@@ -283,6 +290,7 @@ public final class Reservations {
   public void narrowTo(Stranded ofPeer, Standing peer) {
     Fence own = partition.state.fence();
     if (peer.holdsEveryWrite()
+        && partition.showsAllItHas(peer)
         && peer.fence().term() == own.term()
         && peer.fence().out() == own.out()
         && stranded.isVaguerThan(ofPeer)) {
@@ -322,6 +330,22 @@ public final class Reservations {
   public void strandAll() {
     stranded.addAll(Stranded.upTo(partition.state.watermarks().ceiling()), partition.shard.now());
     partition.save();
+  }
+
+  /** The same where lost entries may turn up, with their positions and renewed keys (S17). */
+  public void strandResults() {
+    // A result on an absent key ranks just above a floor (C9).
+    long counter = Math.max(partition.state.watermarks().ceiling(), partition.floor() + 1);
+    stranded.addAll(Stranded.withResultsUpTo(counter), partition.shard.now());
+  }
+
+  /** Whether a disk may return that holds entries which no voter knows of. */
+  public boolean awaitsLostEntries() {
+    return stranded.hasResults();
+  }
+
+  public boolean mayLackAResultOf(Entry held) {
+    return awaitsLostEntries() && !above(held.key(), held).equals(Version.ABSENT);
   }
 
   /** A member is being left out. */

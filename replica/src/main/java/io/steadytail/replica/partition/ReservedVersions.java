@@ -135,6 +135,11 @@ final class ReservedVersions {
         && (list.rest().equals(Version.ABSENT) || restKeys.bitsSet() > list.restKeys().bitsSet());
   }
 
+  /** Whether it stands for results of changes too. */
+  boolean hasResults() {
+    return rest.step() > 0;
+  }
+
   Version of(byte[] key) {
     Reserved named = size == 0 ? null : highestNamed(key, _ -> true);
     return named == null ? unnamed(key) : named.version.orNewer(unnamed(key));
@@ -228,7 +233,7 @@ final class ReservedVersions {
       if (bytes <= listBytes) {
         writes.add(new Stranded.Write(each.key, each.version, !each.merged));
       } else {
-        others = others.orNewer(each.version);
+        others = bound(others, each.version);
         unnamed.add(each.key);
       }
     }
@@ -329,7 +334,13 @@ final class ReservedVersions {
 
   private void addToRest(Version version, KeyFilter keys) {
     restKeys = withRestKeys(keys);
-    rest = rest.orNewer(version);
+    rest = bound(rest, version);
+  }
+
+  /** It keeps the higher step, which says that results of changes are among them. */
+  private static Version bound(Version one, Version other) {
+    Version newer = one.orNewer(other);
+    return new Version(newer.counter(), newer.writer(), Math.max(one.step(), other.step()));
   }
 
   private KeyFilter withRestKeys(KeyFilter keys) {

@@ -8,7 +8,9 @@ import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.catchup.Convoys;
+import io.steadytail.replica.paged.Orders;
 import io.steadytail.replica.peer.Peers;
+import io.steadytail.replica.slot.SlotMemory;
 
 /** What all the partitions of one shard share. */
 public record ShardContext(
@@ -27,6 +29,8 @@ public record ShardContext(
     Convoys convoys,
     MissingKeys.Budget missingBudget,
     Reservations.Budget reservationBudget,
+    SlotMemory slotMemory,
+    Orders orders,
     Turns fencingTurns,
     ListingLine listings,
     Turns awaitedTurns,
@@ -60,6 +64,8 @@ public record ShardContext(
         new Convoys(),
         new MissingKeys.Budget(settings.missingKeysBudget()),
         new Reservations.Budget(),
+        new SlotMemory(),
+        new Orders(),
         new Turns(loop, 32),
         new ListingLine(new Turns(loop, 8)),
         new Turns(loop, 64),
@@ -73,6 +79,11 @@ public record ShardContext(
   /** Whether the index is so full that purging waits for neither a third member nor a consumer. */
   public boolean isShortOfRoom() {
     return store().indexShare() >= settings().pairPurgesAt();
+  }
+
+  /** What admitted writes and claimed entries may yet add to the index. */
+  public long indexBytesUnderWay() {
+    return reservationBudget.indexBytes() + slotMemory.claimedIndexBytes();
   }
 
   public long now() {

@@ -1,5 +1,6 @@
 package io.steadytail.replica.partition;
 
+import io.steadytail.engine.Replication;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Participation;
@@ -18,6 +19,7 @@ public final class VoteHistory {
   private @Nullable Fence unconfirmed;
   private @Nullable Long proxyHolder;
   private long ceilingGained;
+  private @Nullable Continuity continuity;
 
   /** Not saved: whether this process has voted. */
   private boolean hasVoted;
@@ -29,12 +31,17 @@ public final class VoteHistory {
 
   /** As a standing shows it. */
   public Participation participation() {
-    return participation.withLast(foundVote == null ? null : foundVote.vote());
+    return participation.withLast(foundVote == null ? null : foundVote.inDoubt());
   }
 
   /** As {@link Standing} describes it. */
   public @Nullable Fence unconfirmed() {
     return unconfirmed;
+  }
+
+  /** Whether the disk is as the last process that was whole on it left it, or later. */
+  public boolean hasLostNothing() {
+    return continuity != null || foundVote == null;
   }
 
   /** As {@link Standing} describes it. */
@@ -58,8 +65,36 @@ public final class VoteHistory {
     }
   }
 
+  /** Call it at a start. A store that may have lost its last commits ends the continuity. */
+  void noteOpening(Replication store) {
+    continuity =
+        continuity != null && store.continues(continuity.opening())
+            ? new Continuity(continuity.fence(), store.opening())
+            : null;
+  }
+
+  void noteWhole(Fence fence, long opening) {
+    continuity = new Continuity(fence, opening);
+  }
+
+  /** Hears a member with a good disk, whose standing is from after this process began. */
+  void noteWordOf(int member, Standing shown, int self) {
+    if (foundVote != null && continuity != null && continuity.isConfirmedBy(member, shown, self)) {
+      foundVote.setConfirmed(true);
+    }
+  }
+
+  /** For a disk that is known bad, or that must pass for a snapshot. */
+  void endContinuity() {
+    continuity = null;
+    if (foundVote != null) {
+      foundVote.setConfirmed(false);
+    }
+  }
+
   void leaveProxyWith(long life) {
     proxyHolder = life;
+    endContinuity();
   }
 
   /** From here on it may go on without any write below its ceiling. */
@@ -119,6 +154,9 @@ public final class VoteHistory {
     if (unconfirmed != null) {
       out.setUnconfirmed(Protos.write(unconfirmed));
     }
+    if (continuity != null) {
+      continuity.writeTo(out);
+    }
     if (proxyHolder != null) {
       out.setProxyHolder(proxyHolder);
     }
@@ -128,9 +166,11 @@ public final class VoteHistory {
     participation =
         in.hasParticipation()
             ? Protos.read(in.getParticipation())
-            : Participation.NONE.withLast(Vote.under(fence, fence.out()));
+            : Participation.NONE.withLast(
+                Vote.under(fence, in.hasEscrow() ? Member.NONE : fence.out()));
     unconfirmed = in.hasUnconfirmed() ? Protos.read(in.getUnconfirmed()) : null;
     proxyHolder = in.hasProxyHolder() ? in.getProxyHolder() : null;
+    continuity = Continuity.readFrom(in);
     ceilingGained = in.getCeilingGained();
   }
 }

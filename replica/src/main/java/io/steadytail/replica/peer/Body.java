@@ -5,6 +5,7 @@ import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Digest;
 import io.steadytail.engine.Entry;
+import io.steadytail.engine.NextPart;
 import io.steadytail.engine.Position;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Stamped;
@@ -97,11 +98,21 @@ public sealed interface Body {
 
   /**
    * A page of changes, oldest first. The last one reaches the head of the sender's history, and has
-   * all its stranded reservations.
+   * all its stranded reservations and its chains.
    */
   record Listing(
-      List<Entry> entries, List<Entry> records, Stranded stranded, Position next, boolean last)
+      List<Entry> entries,
+      List<Entry> records,
+      Stranded stranded,
+      SlotListing slots,
+      Position next,
+      boolean last)
       implements Answer {
+    public Listing(
+        List<Entry> entries, List<Entry> records, Stranded stranded, Position next, boolean last) {
+      this(entries, records, stranded, SlotListing.NONE, next, last);
+    }
+
     /** The same stretch with other entries, and never as the last page. */
     public Listing asPageOf(List<Entry> others) {
       return new Listing(others, records, Stranded.NONE, next, false);
@@ -114,6 +125,30 @@ public sealed interface Body {
    * @param complete whether every key left out is absent, rather than unreadable or too much
    */
   record Items(List<Item> items, boolean complete) implements Answer {}
+
+  /** Asks for a part of a large collection. Without one, the answer is {@link Noted}. */
+  record FetchPart(NextPart.Ask ask, Work work) implements Body {}
+
+  record FoundPart(NextPart.Part part) implements Answer {}
+
+  /** Asks for the highest intent at a listed claim. Without one, the answer is {@link Noted}. */
+  record FetchIntent(SlotListing.OpenClaim claim) implements Body {}
+
+  record FoundIntent(Intent intent) implements Answer {}
+
+  /** Hands the voters claims that a newcomer waits for, and can't close itself (S10). */
+  record CloseClaims(List<SlotListing.OpenClaim> claims) implements Body {}
+
+  /** Asks for some slots' durable positions (S13). */
+  record AskPositions(List<Integer> slots) implements Body {}
+
+  record Positions(List<Long> positions) implements Answer {}
+
+  /**
+   * The keys of a slot's transactions up to a position, which the receiver stores in one batch
+   * (S13). It answers with that position.
+   */
+  record Bundle(int slot, long position, List<Item> items) implements Body {}
 
   /** A body about the hidden records of conditional writes. */
   sealed interface OfRecords extends Body {}

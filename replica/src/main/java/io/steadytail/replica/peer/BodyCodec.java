@@ -2,6 +2,7 @@ package io.steadytail.replica.peer;
 
 import static io.steadytail.protocol.net.Protobuf.twin;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.steadytail.core.Item;
 import io.steadytail.core.ValueType;
@@ -9,9 +10,11 @@ import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Digest;
 import io.steadytail.engine.Entry;
+import io.steadytail.engine.NextPart;
 import io.steadytail.protocol.net.Wire;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
+import io.steadytail.replica.proto.ChainProto;
 import io.steadytail.replica.proto.PeerProto;
 import java.util.Arrays;
 import java.util.List;
@@ -59,6 +62,29 @@ final class BodyCodec {
                   .setCachedOnly(fetch.cachedOnly()));
       case Body.Items items ->
           head.setItems(PeerProto.Fetched.newBuilder().setComplete(items.complete()));
+      case Body.FetchPart fetch ->
+          head.setFetchPart(
+              PeerProto.FetchPart.newBuilder()
+                  .setAsk(write(fetch.ask()))
+                  .setWork(write(fetch.work())));
+      case Body.FoundPart(NextPart.Part(_, NextPart.Ask next)) ->
+          head.setFoundPart(
+              next == null
+                  ? PeerProto.FoundPart.newBuilder()
+                  : PeerProto.FoundPart.newBuilder().setNext(write(next)));
+      case Body.FetchIntent fetch -> head.setFetchIntent(ChainProtos.write(fetch.claim()));
+      case Body.FoundIntent found -> head.setFoundIntent(ChainProtos.write(found.intent()));
+      case Body.CloseClaims close ->
+          head.setCloseClaims(
+              ChainProto.OpenClaims.newBuilder().addAllClaims(ChainProtos.write(close.claims())));
+      case Body.AskPositions ask ->
+          head.setAskPositions(ChainProto.SlotNumbers.newBuilder().addAllSlots(ask.slots()));
+      case Body.Positions held ->
+          head.setPositions(
+              ChainProto.SlotPositions.newBuilder().addAllPositions(held.positions()));
+      case Body.Bundle bundle ->
+          head.setBundle(
+              ChainProto.Bundle.newBuilder().setSlot(bundle.slot()).setPosition(bundle.position()));
       case Body.FetchRecords fetch ->
           head.setFetchRecords(PeerProto.Fetch.newBuilder().setWork(write(fetch.work())));
       case Body.Copies copies ->
@@ -92,6 +118,24 @@ final class BodyCodec {
     };
   }
 
+  private static PeerProto.PartAsk.Builder write(NextPart.Ask ask) {
+    return PeerProto.PartAsk.newBuilder()
+        .setKey(ByteString.copyFrom(ask.key()))
+        .setSince(Protos.write(ask.since()))
+        .setAfter(Protos.write(ask.after()))
+        .setBank(ask.bank())
+        .setFirstStep(ask.firstStep());
+  }
+
+  private static NextPart.Ask read(PeerProto.PartAsk ask) {
+    return new NextPart.Ask(
+        ask.getKey().toByteArray(),
+        Protos.read(ask.getSince()),
+        Protos.read(ask.getAfter()),
+        ask.getBank(),
+        ask.getFirstStep());
+  }
+
   static void writeBulk(ByteBuf out, Body body) {
     switch (body) {
       case Body.ListVersions list -> Wire.writeList(out, list.keys(), Wire::writeKey);
@@ -104,6 +148,8 @@ final class BodyCodec {
       case Body.Shipment sent -> writeShipment(out, sent);
       case Body.Fetch fetch -> Wire.writeList(out, fetch.keys(), Wire::writeKey);
       case Body.Items items -> Wire.writeList(out, items.items(), Wire::writeItem);
+      case Body.Bundle bundle -> Wire.writeList(out, bundle.items(), Wire::writeItem);
+      case Body.FoundPart found -> Wire.writeItem(out, found.part().item());
       case Body.FetchRecords fetch -> Wire.writeList(out, fetch.keys(), Wire::writeKey);
       case Body.Copies copies -> Wire.writeList(out, copies.copies(), BodyCodec::writeCopy);
       case Body.Prepare prepare -> {
@@ -147,6 +193,27 @@ final class BodyCodec {
               head.getFetch().getCachedOnly());
       case ITEMS ->
           new Body.Items(Wire.readList(bulk, Wire::readItem), head.getItems().getComplete());
+      case FETCH_PART ->
+          new Body.FetchPart(
+              read(head.getFetchPart().getAsk()), read(head.getFetchPart().getWork()));
+      case FOUND_PART ->
+          new Body.FoundPart(
+              new NextPart.Part(
+                  Wire.readItem(bulk),
+                  head.getFoundPart().hasNext() ? read(head.getFoundPart().getNext()) : null));
+      case FETCH_INTENT -> new Body.FetchIntent(ChainProtos.read(head.getFetchIntent()));
+      case FOUND_INTENT -> new Body.FoundIntent(ChainProtos.readIntent(head.getFoundIntent()));
+      case CLOSE_CLAIMS ->
+          new Body.CloseClaims(ChainProtos.read(head.getCloseClaims().getClaimsList()));
+      case ASK_POSITIONS ->
+          new Body.AskPositions(
+              head.getAskPositions().getSlotsList().stream().map(ChainCodec::checkSlot).toList());
+      case POSITIONS -> new Body.Positions(head.getPositions().getPositionsList());
+      case BUNDLE ->
+          new Body.Bundle(
+              ChainCodec.checkSlot(head.getBundle().getSlot()),
+              head.getBundle().getPosition(),
+              Wire.readList(bulk, Wire::readItem));
       case FETCH_RECORDS ->
           new Body.FetchRecords(
               Wire.readList(bulk, Wire::readKey), read(head.getFetchRecords().getWork()));
@@ -183,11 +250,15 @@ final class BodyCodec {
   }
 
   private static PeerProto.Listing write(Body.Listing listing) {
-    return PeerProto.Listing.newBuilder()
-        .setStranded(Protos.write(listing.stranded()))
-        .setNext(Protos.write(listing.next()))
-        .setLast(listing.last())
-        .build();
+    var out =
+        PeerProto.Listing.newBuilder()
+            .setStranded(Protos.write(listing.stranded()))
+            .setNext(Protos.write(listing.next()))
+            .setLast(listing.last());
+    if (!listing.slots().equals(SlotListing.NONE)) {
+      out.setSlots(ChainProtos.write(listing.slots()));
+    }
+    return out.build();
   }
 
   private static void writeShipment(ByteBuf out, Body.Shipment sent) {
@@ -224,6 +295,7 @@ final class BodyCodec {
         Wire.readList(bulk, BodyCodec::readEntry),
         Wire.readList(bulk, BodyCodec::readEntry),
         Protos.read(listing.getStranded()),
+        ChainProtos.read(listing.getSlots()),
         Protos.read(listing.getNext()),
         listing.getLast());
   }

@@ -52,6 +52,11 @@ public final class HeldLease {
     return holds;
   }
 
+  /** As {@link Lease} describes it. */
+  public boolean mapIsConfirmed() {
+    return lease.mapIsConfirmed();
+  }
+
   void readClocks() {
     checkedMillis = loop.wallMillis();
     if (pauses.hasJustEnded()) {

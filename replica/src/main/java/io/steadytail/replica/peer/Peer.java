@@ -3,6 +3,7 @@ package io.steadytail.replica.peer;
 import io.steadytail.core.Loop;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Pulse;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Peer implements Receiver {
   private static final int PINGS_MISSED_BY_THE_UNREACHABLE = 5;
 
+  /** Long enough to dial again, if only the connection was lost. */
+  private static final int PINGS_MISSED_BY_THE_DEAD = 2;
+
   public final SumChecks sums;
 
   private final int self;
@@ -35,6 +39,7 @@ public final class Peer implements Receiver {
   private final Network network;
   private final Consumer<Displaced> onDisplaced;
   private final long patienceNanos;
+  private final long redialNanos;
   private final Link link;
   private final WatchedClock clock;
   private final WatchedClock ownClock;
@@ -79,6 +84,7 @@ public final class Peer implements Receiver {
     this.network = network;
     this.onDisplaced = onDisplaced;
     this.patienceNanos = PINGS_MISSED_BY_THE_UNREACHABLE * pingNanos;
+    this.redialNanos = PINGS_MISSED_BY_THE_DEAD * pingNanos;
     this.sums = new SumChecks(this, patienceNanos);
     this.nextCall = loop.random().nextLong();
     this.heardNanos = loop.nowNanos();
@@ -138,6 +144,14 @@ public final class Peer implements Receiver {
 
   public long silentNanos() {
     return loop.nowNanos() - heardNanos;
+  }
+
+  /**
+   * For how long its process has seemed dead: its connection has ended, and no other can be made. A
+   * stall or a pause ends none. Negative if it does not seem so.
+   */
+  public long deadNanos() {
+    return pong == null || link.isUp() ? -1 : silentNanos() - redialNanos;
   }
 
   /** Whether it has just said that it would go on without that node too. */
@@ -202,6 +216,7 @@ public final class Peer implements Receiver {
         provenTime.advance();
       }
       case Exchange exchange when exchange.from() == node -> answer(exchange.call(), exchange);
+      case PeerMessage.FromChain given -> answer(given.call(), given);
       case PeerMessage.Verdict verdict -> answer(verdict.call(), verdict);
       case PeerMessage.Sums given -> answer(given.call(), given);
       case Moved moved -> answer(moved.call(), moved);
@@ -227,6 +242,11 @@ public final class Peer implements Receiver {
 
   public Endpoint endpoint() {
     return endpoint;
+  }
+
+  /** Whether the cluster has become a standby since that gate, as far as this peer has said. */
+  public boolean knowsOfAStandbyAfter(WriteGate gate) {
+    return pong != null && pong.lastStandby() > gate.generation();
   }
 
   Pulse pulse() {

@@ -21,7 +21,10 @@ import io.steadytail.replica.peer.PeerMessage.Verdict;
 import io.steadytail.replica.proto.PeerProto;
 import java.util.List;
 
-/** The bytes of peer messages: a type byte, and the message of that name in {@code peer.proto}. */
+/**
+ * The bytes of peer messages: a type byte, and the message of that name in {@code peer.proto}.
+ * Those of a chain have {@link ChainCodec}.
+ */
 public final class PeerCodec implements Codec {
   private static final int PING = 32;
   private static final int PONG = 33;
@@ -34,6 +37,8 @@ public final class PeerCodec implements Codec {
   private static final int DISPLACED = 40;
   private static final int ASK_SUMS = 41;
   private static final int SUMS = 42;
+  private static final int TO_CHAIN = 50;
+  private static final int FROM_CHAIN = 51;
   private static final int LAST_OF_FAMILY = 63;
 
   @Override
@@ -50,6 +55,11 @@ public final class PeerCodec implements Codec {
   public void encode(Message message, ByteBuf out) {
     switch ((PeerMessage) message) {
       case Exchange exchange -> ExchangeCodec.write(out.writeByte(EXCHANGE), exchange);
+      case PeerMessage.ToChain(int from, int partition, long call, var said) ->
+          ChainCodec.write(
+              out.writeByte(TO_CHAIN).writeInt(from).writeInt(partition).writeLong(call), said);
+      case PeerMessage.FromChain(long call, var said) ->
+          ChainCodec.write(out.writeByte(FROM_CHAIN).writeLong(call), said);
       case OfKeptCopy(Exchange call) -> ExchangeCodec.write(out.writeByte(OF_KEPT_COPY), call);
       case Ping ping -> Protobuf.write(out.writeByte(PING), write(ping));
       case Pong pong -> Protobuf.write(out.writeByte(PONG), write(pong));
@@ -67,6 +77,10 @@ public final class PeerCodec implements Codec {
   public Message decode(int type, ByteBuf in) {
     return switch (type) {
       case EXCHANGE -> ExchangeCodec.read(in);
+      case TO_CHAIN ->
+          new PeerMessage.ToChain(
+              in.readInt(), in.readInt(), in.readLong(), ChainCodec.readCall(in));
+      case FROM_CHAIN -> new PeerMessage.FromChain(in.readLong(), ChainCodec.readAnswer(in));
       case OF_KEPT_COPY -> new OfKeptCopy(ExchangeCodec.read(in));
       case PING -> read(Protobuf.read(in, PeerProto.Ping.parser()));
       case PONG -> read(Protobuf.read(in, PeerProto.Pong.parser()));
@@ -99,6 +113,7 @@ public final class PeerCodec implements Codec {
         .setLife(pong.life())
         .setOpening(pong.pulse().opening())
         .setPulses(pong.pulse().count())
+        .setLastStandby(pong.lastStandby())
         .build();
   }
 
@@ -110,7 +125,8 @@ public final class PeerCodec implements Codec {
         List.copyOf(pong.getSilentNodesList()),
         twin(pong.getFitness(), Fitness::valueOf),
         pong.getLife(),
-        new Pulse(pong.getOpening(), pong.getPulses()));
+        new Pulse(pong.getOpening(), pong.getPulses()),
+        pong.getLastStandby());
   }
 
   private static PeerProto.Claim write(Claim claim) {

@@ -17,6 +17,7 @@ public sealed interface PeerMessage extends Message {
    * @param silentNodes whom it would go on without: they step aside, or have long been silent
    * @param life new at each start, and the same as in its bids
    * @param pulse the last that its disk has saved
+   * @param lastStandby the highest that its gates show (R16). Release 0.5.0 sends zero
    */
   record Pong(
       long pingSentNanos,
@@ -25,7 +26,8 @@ public sealed interface PeerMessage extends Message {
       List<Integer> silentNodes,
       Fitness fitness,
       long life,
-      Pulse pulse)
+      Pulse pulse,
+      long lastStandby)
       implements PeerMessage {}
 
   /**
@@ -53,6 +55,16 @@ public sealed interface PeerMessage extends Message {
   /** A call or its answer, which repeats {@code call}. */
   record Exchange(int from, int partition, long call, Standing standing, Body body)
       implements PeerMessage {}
+
+  /**
+   * From a slot's home. Like a coordinator's request it carries a stamp's fence, and no standing,
+   * which would cost more than all the rest.
+   */
+  record ToChain(int from, int partition, long call, ChainMessage.Call message)
+      implements PeerMessage {}
+
+  /** Answers {@link ToChain}. */
+  record FromChain(long call, ChainMessage message) implements PeerMessage {}
 
   /**
    * A listing or a fetch from whatever copy the receiver keeps, member or not. Such a copy has no

@@ -1,7 +1,11 @@
 package io.steadytail.replica.peer;
 
+import static java.util.Comparator.comparing;
+
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Loop;
 import io.steadytail.engine.Pulse;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Network;
@@ -34,6 +38,7 @@ public final class Peers {
   private final Int2ObjectHashMap<Member> byId = new Int2ObjectHashMap<>();
 
   private List<Integer> silentNodes = List.of();
+  private long lastStandby;
   private int clusterVersion;
   private Fitness ownFitness = Fitness.WELL;
   private Pulse ownPulse = Pulse.NONE;
@@ -131,11 +136,19 @@ public final class Peers {
     return member != null && member.status() == Member.Status.REMOVED;
   }
 
+  public boolean isBarred(int node) {
+    Member member = byId.get(node);
+    return member != null && member.isBarred();
+  }
+
   public HeldLease lease() {
     return lease;
   }
 
-  /** False unless a node is removed, or at the last tick stepped aside or had long been silent. */
+  /**
+   * False unless a node is removed, or at the last tick stepped aside, seemed dead or had long been
+   * silent.
+   */
   public boolean isMissed(int node) {
     return silentNodes.contains(node) || isRemoved(node);
   }
@@ -157,6 +170,10 @@ public final class Peers {
     return byShard.values().stream().map(Peer::pulse).filter(pulse -> pulse.count() > 0).toList();
   }
 
+  public void noteGate(WriteGate gate) {
+    lastStandby = Math.max(lastStandby, gate.lastStandby());
+  }
+
   public Pong pong(PeerMessage.Ping ping) {
     return new Pong(
         ping.sentNanos(),
@@ -165,18 +182,24 @@ public final class Peers {
         silentNodes,
         ownFitness,
         life(),
-        ownPulse);
+        ownPulse,
+        lastStandby);
   }
 
   public PeerMessage.Verdict judge(PeerMessage.Claim claim) {
     return witness.judge(claim);
   }
 
-  /** The first active node after one, going round by id, that is not among some. Or none. */
+  /**
+   * The first active node after one, going round by id, that is not among some. Or none. Those in
+   * its zone come last, since a zone may be stopped as a whole.
+   */
   public int nextNodeOutside(List<Integer> nodes, int after) {
+    Member leaver = clusterVersion >= ClusterVersion.RELEASE_0_6 ? byId.get(after) : null;
     return Stream.concat(
             members.tailMap(after).values().stream(), members.headMap(after).values().stream())
         .filter(member -> member.status() == Member.Status.ACTIVE && !nodes.contains(member.id()))
+        .sorted(comparing(member -> leaver != null && member.zone().equals(leaver.zone())))
         .map(Member::id)
         .findFirst()
         .orElse(Member.NONE);
@@ -222,6 +245,7 @@ public final class Peers {
             .filter(
                 peer ->
                     peer.silentNanos() >= sealAfterNanos
+                        || (peer.deadNanos() >= 0 && clusterVersion >= ClusterVersion.RELEASE_0_6)
                         || (peer.stepsAside() && hasStoredSince(peer)))
             .map(Peer::node)
             .toList();

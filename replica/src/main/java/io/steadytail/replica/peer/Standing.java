@@ -62,4 +62,9 @@ public record Standing(
   public boolean isSealing() {
     return whole && fence.excludesSomeone() && reserved == fence.term() && !holdsEveryWrite();
   }
+
+  /** Whether it has restarted and not caught up, so that its disk may be an unnoticed snapshot. */
+  public boolean hasNoProof() {
+    return participation != null && participation.last() != null;
+  }
 }

@@ -22,6 +22,11 @@ public record Stranded(List<Write> writes, Version rest, KeyFilter restKeys) {
     return new Stranded(List.of(), new Version(counter, Long.MAX_VALUE, 0));
   }
 
+  /** The same with the results of changes, which alone have a step. */
+  public static Stranded withResultsUpTo(long counter) {
+    return new Stranded(List.of(), new Version(counter, Long.MAX_VALUE, Long.MAX_VALUE));
+  }
+
   /**
    * One write's version, or the highest of several that share a key.
    *

@@ -1,6 +1,5 @@
 package io.steadytail.replica.peer;
 
-import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.WriteGate;
 
 /**
@@ -34,26 +33,12 @@ public record Watermarks(
     return new Watermarks(gate, 0, 0, AcceptedLoss.NONE, Consumers.NONE);
   }
 
-  /** To be inherited by a copy that may be from before a switch. */
-  public Watermarks gateInDoubt() {
-    return of(gate.inDoubt());
-  }
-
   public Watermarks inheriting(Watermarks peer) {
     return new Watermarks(
-        lastingGate().orLater(peer.lastingGate()),
+        gate.orLater(peer.gate),
         Math.max(ceiling, peer.ceiling),
         Math.max(lapsed, peer.lapsed),
         loss.orLater(peer.loss),
         consumers.inheriting(peer.consumers));
-  }
-
-  /** A mirror's hold ends, but its standby may be promoted at any later time. */
-  private WriteGate lastingGate() {
-    boolean isFirstMirror =
-        gate.equals(WriteGate.FIRST)
-            && consumers.holds().stream()
-                .anyMatch(hold -> FeedMessage.Hold.isOfMirror(hold.name()));
-    return isFirstMirror ? WriteGate.MIRRORED : gate;
   }
 }

@@ -57,11 +57,16 @@ public final class ExpirySweep {
   }
 
   private List<Entry> expired() {
+    if (!partition.endsLives()) {
+      return List.of();
+    }
     return shard
         .store()
         .expired(partition.id, partition.time.agreedMillis(), KEYS_PER_SLICE)
         .stream()
-        .filter(entry -> !partition.records.pins(entry.key()))
+        .filter(
+            entry ->
+                !partition.records.pins(entry.key()) && !partition.slots.isClaimed(entry.key()))
         .toList();
   }
 }

@@ -57,9 +57,8 @@ public final class Lapse {
       return mayHelpAPeer;
     }
     reservations.forgetOpenUpTo(proven);
-    // Stranded versions were reserved under an earlier fence, so any pull under this one will do.
     boolean mayEndStranded = reservations.hasStranded() && !state.fence().excludesSomeone();
-    if (mayEndStranded && proven >= 0) {
+    if (mayEndStranded && reservations.hasProofForStranded()) {
       reservations.forgetStranded();
     }
     return mayHelpAPeer || overdue > Math.max(0, proven) || (mayEndStranded && proven < 0);

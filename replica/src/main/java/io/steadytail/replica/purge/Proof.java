@@ -158,7 +158,7 @@ final class Proof {
       long floor = Math.max(highest, state.eras().floor() + 1);
       begun = new PurgeMark(shard.store().replication().head().sequence(), floor, 0);
       state.purges().raiseFloor(floor);
-      announce();
+      partition.spreadNews();
     } else if (begun != null && barrier.stable().floor() >= begun.floor()) {
       // Peers' eras are inherited on first contact, so ours is the highest.
       made.accept(new PurgeMark(begun.sequence(), begun.floor(), state.eras().admission() + 2));
@@ -178,7 +178,7 @@ final class Proof {
   private void endEra() {
     if (barrier.stable().era() >= era && shard.now() - eraSinceNanos >= leastEraNanos()) {
       state.purges().beginEra();
-      announce();
+      partition.spreadNews();
     }
   }
 
@@ -191,7 +191,7 @@ final class Proof {
       }
       if (!awaitsNewcomer(eraOf(mark))) {
         state.purges().settlePurge(eraOf(mark), mark.floor());
-        announce();
+        partition.spreadNews();
       }
     } else {
       forget(mark);
@@ -214,7 +214,7 @@ final class Proof {
       forget(ofRecords);
     } else if (!awaitsNewcomer(ofRecords.era())) {
       state.inherit(eras.purgingRecords(ofRecords.era(), ofRecords.floor()));
-      announce();
+      partition.spreadNews();
     }
   }
 
@@ -222,7 +222,7 @@ final class Proof {
     if (state.isSealed() || barrier.stable().settled() >= mark.floor()) {
       // Each of a pair holds every write as it is.
       state.purges().forgetUpTo(mark.floor());
-      announce();
+      partition.spreadNews();
     }
   }
 
@@ -296,10 +296,5 @@ final class Proof {
   private boolean pairNeedsRoom(double partOfLimit) {
     return shard.peers().isRemoved(state.fence().out())
         || shard.store().indexShare() >= partOfLimit * shard.settings().pairPurgesAt();
-  }
-
-  private void announce() {
-    partition.save();
-    partition.spreadNews();
   }
 }

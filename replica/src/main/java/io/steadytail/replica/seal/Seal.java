@@ -1,5 +1,6 @@
 package io.steadytail.replica.seal;
 
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.partition.Partition;
@@ -32,6 +33,8 @@ public final class Seal {
   private int term = -1;
   private long termSinceNanos;
   private long excludedSinceNanos;
+  private int reserved = -1;
+  private long reservedSinceNanos;
 
   public Seal(Partition partition, Map<Integer, Standing> lastShown) {
     this.partition = partition;
@@ -46,12 +49,18 @@ public final class Seal {
       term = state.fence().term();
       termSinceNanos = partition.shard.now();
     }
+    if (reserved != state.reserved()) {
+      reserved = state.reserved();
+      reservedSinceNanos = partition.shard.now();
+    }
     if (!state.fence().excludesSomeone()) {
       excludedSinceNanos = partition.shard.now();
     }
     Escrow escrow = state.escrow();
     if (state.reserved() > state.fence().term()) {
-      openAbandonedTerm();
+      if (!isThirdReturning()) {
+        openAbandonedTerm();
+      }
     } else if (escrow != null) {
       inEscrow.tick(escrow, partition.shard.now() - excludedSinceNanos);
     } else if (!state.fence().excludesSomeone()
@@ -70,7 +79,7 @@ public final class Seal {
   public void tickWhileBehind() {
     Escrow escrow = state.escrow();
     if (escrow != null) {
-      inEscrow.askToMakeItPlain(escrow);
+      inEscrow.tickWhileBehind(escrow);
     }
   }
 
@@ -109,7 +118,6 @@ public final class Seal {
       inEscrow.onPulled(escrow, peer);
     } else {
       state.seal();
-      partition.save();
       partition.spreadNews();
     }
   }
@@ -218,6 +226,8 @@ public final class Seal {
     long sealAfterNanos = partition.shard.settings().sealAfter().toNanos();
     boolean due =
         Math.min(thirdLink.silentNanos(), termNanos) >= sealAfterNanos + spread(sealAfterNanos);
+    due |=
+        thirdLink.silentNanos() < termNanos && thirdLink.deadNanos() >= spread(sealAfterNanos / 2);
     // One that still serves reads and deletes is left out only by two that can do better.
     if (thirdLink.stepsAside()
         && (!thirdLink.isReachable() || (ownFitness() == Fitness.WELL && partnerLink.isWell()))) {
@@ -240,6 +250,24 @@ public final class Seal {
 
   private Fitness ownFitness() {
     return partition.shard.peers().ownFitness();
+  }
+
+  /** It opens the term itself, once it can vote. Until then, reads are as quick as under a seal. */
+  private boolean isThirdReturning() {
+    int third = state.fence().out();
+    Peer link = partition.sources().contains(third) ? partition.peer(third) : null;
+    Standing shown = lastShown.get(third);
+    if (link == null
+        || shown == null
+        || shown.presence().mute()
+        || partition.shard.peers().clusterVersion() < ClusterVersion.RELEASE_0_6) {
+      return false;
+    }
+    long reservedNanos = partition.shard.now() - reservedSinceNanos;
+    // Its calls can get here before our own link to it is back.
+    return link.silentNanos() > reservedNanos
+        ? reservedNanos < partition.shard.settings().sealAfter().toNanos() / 2
+        : link.isWell() && state.placement().members().stream().noneMatch(link::agreesIsSilent);
   }
 
   /**

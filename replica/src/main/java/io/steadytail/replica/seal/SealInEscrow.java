@@ -1,5 +1,6 @@
 package io.steadytail.replica.seal;
 
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.partition.Partition;
@@ -75,8 +76,19 @@ final class SealInEscrow {
     }
   }
 
+  /** A disk that has lost nothing since it was whole shows that it opened no term, so it waives. */
+  void tickWhileBehind(Escrow escrow) {
+    if (!escrow.waived()
+        && state.votes().hasLostNothing()
+        && shard.peers().clusterVersion() >= ClusterVersion.RELEASE_0_6) {
+      set(escrow.withWaiver());
+    } else {
+      askToMakeItPlain(escrow);
+    }
+  }
+
   /** For when a survivor has restarted, and so needs the seal as any other. */
-  void askToMakeItPlain(Escrow escrow) {
+  private void askToMakeItPlain(Escrow escrow) {
     if (escrow.pulled()) {
       // Unless it has run throughout or waived, it may have opened a term that its disk forgot.
       if ((partition.isWhole() || escrow.waived()) && hasPartnerWaived()) {
@@ -94,7 +106,7 @@ final class SealInEscrow {
 
   private void makeItPlain() {
     state.seal();
-    announce();
+    partition.spreadNews();
   }
 
   private boolean hasPartnerWaived() {
@@ -106,11 +118,6 @@ final class SealInEscrow {
 
   private void set(@Nullable Escrow next) {
     state.changeEscrow(next);
-    announce();
-  }
-
-  private void announce() {
-    partition.save();
     partition.spreadNews();
   }
 
@@ -157,9 +164,14 @@ final class SealInEscrow {
         });
   }
 
-  /** This replica holds every write, and takes part in all of the new term's, so it is sealed. */
+  /**
+   * This replica holds every write, and takes part in all of the new term's, so it is sealed. The
+   * entries that its partner may have stored must be in its log first (S10).
+   */
   private void reopenWithout(int partner) {
-    if (partition.isWhole() && state.placement().phase() != Placement.Phase.SWAPPED) {
+    if (partition.isWhole()
+        && state.placement().phase() != Placement.Phase.SWAPPED
+        && partition.slots.closeClaimsAlone()) {
       partition.adopt(Fence.opening(state.reserved() + 1).excluding(partner));
       state.seal();
       partition.save();

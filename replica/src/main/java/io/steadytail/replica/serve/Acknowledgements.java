@@ -16,10 +16,12 @@ import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.partition.Ingest;
 import io.steadytail.replica.partition.ItemSource;
 import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.slot.Claim;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -34,6 +36,8 @@ final class Acknowledgements {
   private final ReplicaCounters counters;
   private final Holdups holdups;
   private final Reserving reserving;
+  private final Pins pins;
+  private final Parts parts;
 
   /** Oldest first, which is the order in which the store reports them durable. */
   private final Queue<Unsynced> unsynced = new ArrayDeque<>();
@@ -57,7 +61,15 @@ final class Acknowledgements {
       int attempt,
       long beganNanos) {}
 
-  Acknowledgements(ShardContext shard, Holdups holdups, Voice voice, Reserving reserving) {
+  Acknowledgements(
+      ShardContext shard,
+      Holdups holdups,
+      Voice voice,
+      Reserving reserving,
+      Pins pins,
+      Parts parts) {
+    this.pins = pins;
+    this.parts = parts;
     this.reserving = reserving;
     this.voice = voice;
     this.store = shard.store();
@@ -125,7 +137,25 @@ final class Acknowledgements {
       voice.readClock();
       voice.meter.synced(write.beganNanos(), voice.nowNanos());
     }
-    acknowledge(write.link(), write.partition(), write.id(), write.attempt());
+    acknowledgeUnlessClaimed(write);
+  }
+
+  private void acknowledgeUnlessClaimed(Unsynced write) {
+    Claim claim = write.partition().slots.holdingUpWrite(write.key(), write.version());
+    if (claim == null) {
+      acknowledge(write.link(), write.partition(), write.id(), write.attempt());
+    } else {
+      awaitClaim(write, claim);
+    }
+  }
+
+  private void awaitClaim(Unsynced write, Claim claim) {
+    if (pins.isWorthWaiting(write.partition(), write.key(), claim, write.beganNanos())) {
+      holdups.await(
+          write.link(), write.id(), pins.endOf(claim), () -> acknowledgeUnlessClaimed(write));
+    } else {
+      Holdups.decline(write.link(), write.id(), Reason.ABSTAINS);
+    }
   }
 
   /** A commit's writes end together, and have left the processor's caches while they waited. */
@@ -157,28 +187,37 @@ final class Acknowledgements {
       return Reason.FORBIDDEN;
     }
     if (!partition.takesStoresOf(link)) {
-      return ifVoting(partition, MirrorLink.refusalFor(link));
+      return ifVoting(partition, Reason.READ_ONLY);
     }
     if (!reserving.isPlausible(partition, item.key(), item.version())) {
       return Reason.BAD_VERSION;
     }
     Item stored = item.value() == null ? Item.tombstone(item.key(), item.version()) : item;
     var source = new ItemSource.Coordinator(write.era(), write.fence());
-    return switch (partition.ingest.take(stored, source, Work.FOREGROUND)) {
+    Ingest.Result result =
+        stored.type().isPaged()
+            ? parts.commit(partition, stored, source)
+            : partition.ingest.take(stored, source, Work.FOREGROUND);
+    return switch (result) {
       case STORED -> null;
       case BUSY -> holdups.reasonFor(Store.Put.BUSY);
       case DISK_FULL -> Reason.DISK_FULL;
       case INDEX_FULL -> Reason.INDEX_FULL;
       case OLD_ERA -> Reason.OLD_ERA;
       case LAPSED -> ifVoting(partition, Reason.OLD_ERA);
+      case NO_BASE -> Reason.ABSTAINS;
       case OTHER_FENCE, UNSHARED -> ifVoting(partition, Reason.UNRESERVED);
     };
   }
 
-  /** Only a mirror may bring a collection, and commands rely on its layout and its size. */
+  /**
+   * Only a mirror may bring a collection that was not uploaded, and commands rely on its layout and
+   * its size.
+   */
   private static boolean mayStorePlainly(Link link, Item item) {
     byte[] value = item.value();
     return item.type() == ValueType.STRING
+        || (item.type().isPaged() && value != null)
         || (link instanceof MirrorLink
             && value != null
             && value.length <= Limits.MAX_CHANGED_VALUE_BYTES

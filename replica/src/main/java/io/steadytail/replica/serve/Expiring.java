@@ -4,14 +4,31 @@ import io.steadytail.core.Item;
 import io.steadytail.engine.Entry;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.partition.Partition;
+import org.jspecify.annotations.Nullable;
 
-/** What a vote may say of a value whose time is up, or may be (R7, C8). */
+/** What a vote may say of a value whose time is up, or may be (R7, R16, C8). */
 final class Expiring {
   private Expiring() {}
 
+  /**
+   * The time that a vote on an expiring value, or for a write, shows. On a standby it stops just
+   * short of the value's end. It has no say there in a write, since a mirror's carry their own.
+   */
+  static Time shown(Partition partition, @Nullable Entry entry, boolean toWrite) {
+    Time now = partition.time.shown();
+    if (partition.endsLives()) {
+      return now;
+    } else if (toWrite) {
+      return Time.UNKNOWN;
+    }
+    return entry != null && entry.hasExpiredBy(now.millis())
+        ? new Time(entry.expiresAtMillis() - 1, now.settled())
+        : now;
+  }
+
   /** If the time may have come and is not yet proven, the coordinator asks again. */
   static boolean isDue(Partition partition, Entry entry, Time now) {
-    boolean due = entry.hasExpiredBy(partition.time.agreedMillis());
+    boolean due = partition.endsLives() && entry.hasExpiredBy(partition.time.agreedMillis());
     if (!due && entry.hasExpiredBy(now.millis())) {
       partition.time.askPeers();
     }

@@ -17,7 +17,7 @@ final class Holdups {
   /** Bounds the requests that wait for a sync or a peer, and apart from them for the scheduler. */
   private static final int MAX_WAITING = 32_768;
 
-  /** Half of what a client keeps in flight before it holds writes back, and then refuses them. */
+  /** With so many waiting for long, clients will soon hold writes back, and then refuse them. */
   private static final int CROWD = 512;
 
   private static final long LONG_CROWDED_NANOS = 200_000_000;

@@ -1,9 +1,9 @@
 package io.steadytail.replica.serve;
 
 import io.steadytail.engine.Entry;
-import io.steadytail.replica.change.Rounds;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.slot.Claim;
 import java.util.function.Consumer;
 
 /**
@@ -18,25 +18,51 @@ final class Pins {
   private static final long ABSTAIN_AFTER_NANOS = 50_000_000;
 
   private final ShardContext shard;
-  private final Rounds rounds;
+  private final Changes changes;
 
-  Pins(ShardContext shard, Rounds rounds) {
+  Pins(ShardContext shard, Changes changes) {
     this.shard = shard;
-    this.rounds = rounds;
+    this.changes = changes;
   }
 
   /** Whether a key that has an expiry tombstone, or is due for one, must not be shown. */
   static boolean hides(Partition partition, Entry entry, boolean due) {
-    return (due || entry.version().isExpiry()) && partition.records.pins(entry.key());
+    return (due || entry.version().isExpiry())
+        && (partition.records.pins(entry.key())
+            || partition.slots.isClaimed(entry.key())
+            || partition.reservations.mayLackAResultOf(entry));
   }
 
   /** Whether a read of a hidden key should wait a little longer. */
   boolean isWorthWaiting(Partition partition, byte[] key, long arrivedNanos) {
     long waitedNanos = shard.now() - arrivedNanos;
     if (waitedNanos >= CLOSE_AFTER_NANOS) {
-      rounds.close(partition, key);
+      changes.close(partition, key);
     }
     return waitedNanos < ABSTAIN_AFTER_NANOS;
+  }
+
+  /** The same for a request that a transaction's claim holds up (S7). */
+  boolean isWorthWaiting(Partition partition, byte[] key, Claim claim, long arrivedNanos) {
+    if (claim.isDecided()) {
+      shard.store().commitSoon();
+      return shard.now() - arrivedNanos < ABSTAIN_AFTER_NANOS;
+    }
+    return isWorthWaiting(partition, key, arrivedNanos);
+  }
+
+  /** An event for {@link Holdups#await}: the claim has ended, or is worth another look. */
+  Consumer<Runnable> endOf(Claim claim) {
+    return task -> {
+      claim.afterwards(task);
+      Runnable lookAgain =
+          () -> {
+            if (claim.cancel(task)) {
+              task.run();
+            }
+          };
+      shard.loop().schedule(CLOSE_AFTER_NANOS, lookAgain);
+    };
   }
 
   /** An event for {@link Holdups#await}. */

@@ -2,6 +2,7 @@ package io.steadytail.replica.serve;
 
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
+import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
@@ -9,7 +10,6 @@ import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.ReplicaCounters.Event;
-import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +44,10 @@ final class Reserving {
       Time time,
       long arrivedNanos) {
     long dueNanos = arrivedNanos + patienceNanos(read.budgetMicros());
+    if (read.writer() == Request.Read.NO_WRITER) {
+      Version held = entry == null ? Version.ABSENT : entry.version();
+      partition.slots.of(Slots.of(read.key())).noteRead(read.key(), held);
+    }
     Version proposed =
         read.writer() == Request.Read.NO_WRITER
             ? Version.ABSENT
@@ -62,7 +66,7 @@ final class Reserving {
     if (!link.rights().include(Rights.WRITE)) {
       Holdups.decline(link, reserve.id(), Reason.FORBIDDEN);
     } else if (!partition.isOpenTo(link)) {
-      Holdups.decline(link, reserve.id(), MirrorLink.refusalFor(link));
+      Holdups.decline(link, reserve.id(), Reason.READ_ONLY);
     } else if (Holdups.mayVote(link, partition, reserve.id())) {
       vote(link, partition, reserve);
     }

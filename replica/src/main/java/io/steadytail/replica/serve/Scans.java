@@ -12,12 +12,11 @@ import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.ScanMark;
 import io.steadytail.protocol.quorum.Stamp;
-import io.steadytail.replica.change.Rounds;
-import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -30,12 +29,12 @@ public final class Scans {
 
   private final Store store;
   private final Holdups holdups;
-  private final Rounds rounds;
+  private final Changes changes;
 
-  Scans(Store store, Holdups holdups, Rounds rounds) {
+  Scans(Store store, Holdups holdups, Changes changes) {
     this.store = store;
     this.holdups = holdups;
-    this.rounds = rounds;
+    this.changes = changes;
   }
 
   void scan(Link link, Partition partition, Request.Scan scan) {
@@ -46,8 +45,9 @@ public final class Scans {
     if (!partition.isWhole()) {
       Holdups.decline(link, scan.id(), Reason.CATCHING_UP);
     } else if (scan.toDelete() && !partition.isOpenTo(link)) {
-      Holdups.decline(link, scan.id(), MirrorLink.refusalFor(link));
-    } else if (scan.toDelete() && !partition.reservations.namesAllKeys()) {
+      Holdups.decline(link, scan.id(), Reason.READ_ONLY);
+    } else if (scan.toDelete()
+        && (!partition.reservations.namesAllKeys() || partition.slots.claimedKeys() == null)) {
       Holdups.decline(link, scan.id(), Reason.ABSTAINS);
     } else if (stamp == null || (scan.toDelete() && partition.isSaving())) {
       holdups.await(link, scan.id(), partition::whenSaved, () -> scan(link, partition, scan));
@@ -66,10 +66,25 @@ public final class Scans {
     ScanMark end = ScanMark.startOf(page.nextPlace());
     TreeMap<ScanMark, Reply.Listed> listed = new TreeMap<>();
     for (Entry entry : page.entries()) {
-      add(listed, entry.key(), entry.version(), stateOf(partition, entry, nowMillis), entry.type());
+      add(
+          listed,
+          entry.key(),
+          entry.version(),
+          stateOf(partition, entry, nowMillis),
+          entry.type().packed());
     }
+    partition
+        .slots
+        .keysOfTransactions()
+        .forEach(key -> add(listed, key, Version.ABSENT, State.UNSURE, ValueType.STRING));
     if (scan.toDelete()) {
-      Stream.concat(partition.reservations.keys(), rounds.unfinishedKeys(partition))
+      changes.chains.onFlush(partition);
+      List<byte[]> claimed = Objects.requireNonNull(partition.slots.claimedKeys());
+      Stream.of(
+              partition.reservations.keys(),
+              changes.rounds.unfinishedKeys(partition),
+              claimed.stream())
+          .flatMap(keys -> keys)
           .forEach(key -> add(listed, key, Version.ABSENT, State.UNSURE, ValueType.STRING));
     }
     List<Reply.Listed> keys = new ArrayList<>();
@@ -95,7 +110,8 @@ public final class Scans {
 
   /** Only a read may say that a key has expired, since it first makes that final (R7, C8). */
   public static State stateOf(Partition partition, Entry entry, long nowMillis) {
-    if (entry.hasExpiredBy(nowMillis) || Pins.hides(partition, entry, false)) {
+    if ((partition.endsLives() && entry.hasExpiredBy(nowMillis))
+        || Pins.hides(partition, entry, false)) {
       return State.UNSURE;
     }
     return entry.isTombstone() ? State.GONE : State.LIVE;

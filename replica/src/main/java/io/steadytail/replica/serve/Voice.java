@@ -83,9 +83,6 @@ final class Voice {
       Version reserved,
       Time time) {
     if (load == null) {
-      if (shard.loop().isCold()) {
-        meter.stayCool(nowNanos);
-      }
       load =
           meter.load(
               shard.pacer().lagMicros(),
@@ -105,6 +102,6 @@ final class Voice {
         reserved,
         time,
         load,
-        entry == null ? ValueType.STRING : entry.type());
+        entry == null ? ValueType.STRING : value == null ? entry.type().packed() : entry.type());
   }
 }

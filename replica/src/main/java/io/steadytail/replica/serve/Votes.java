@@ -1,5 +1,6 @@
 package io.steadytail.replica.serve;
 
+import io.steadytail.core.Version;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.core.pace.Work;
@@ -18,9 +19,10 @@ import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaCounters.Event;
-import io.steadytail.replica.partition.MirrorLink;
+import io.steadytail.replica.paged.PageReader;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.slot.Claim;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ final class Votes {
   private final Reserving reserving;
   private final DiskReads disk;
   private final ReplyLine replies;
+  private final PagedReads paged;
   private boolean hasVoted;
   private long askedNanos;
 
@@ -59,6 +62,7 @@ final class Votes {
     this.voice = voice;
     this.disk = new DiskReads(shard, voice);
     this.replies = new ReplyLine(shard, holdups);
+    this.paged = new PagedReads(shard, holdups, voice, replies);
     askedNanos = shard.now();
   }
 
@@ -67,6 +71,8 @@ final class Votes {
       Holdups.decline(link, read.id(), Reason.FORBIDDEN);
     } else if (isToWrite(read) && !partition.admitsWrites()) {
       abstain(link, read);
+    } else if (isPlainWrite(read) && partition.slots.rightOfWay.covers(read.key())) {
+      giveWay(link, partition, read);
     } else if (!read.background()) {
       askedNanos = voice.nowNanos();
       lookUp(link, partition, read, askedNanos);
@@ -82,6 +88,15 @@ final class Votes {
   }
 
   private void lookUp(Link link, Partition partition, Request.Read read, long arrivedNanos) {
+    lookUp(link, partition, read, arrivedNanos, null);
+  }
+
+  private void lookUp(
+      Link link,
+      Partition partition,
+      Request.Read read,
+      long arrivedNanos,
+      @Nullable PageReader pages) {
     if (!mayVote(link, partition, read)) {
       return;
     }
@@ -105,10 +120,21 @@ final class Votes {
     }
     boolean expires = entry != null && entry.hasExpiry();
     // Another replica's value may expire, though this one doesn't.
-    Time now = expires || isToWrite(read) ? partition.time.shown() : voice.timeOf(partition);
+    Time now =
+        expires || isToWrite(read)
+            ? Expiring.shown(partition, entry, isToWrite(read))
+            : voice.timeOf(partition);
     boolean due = entry != null && expires && Expiring.isDue(partition, entry, now);
-    if (partition.lacks(read.key(), entry)) {
+    Claim claim =
+        isPlainWrite(read)
+            ? null
+            : partition.slots.holdingUpRead(
+                read.key(), entry == null ? Version.ABSENT : entry.version(), arrivedNanos);
+    if (partition.lacks(read.key(), entry)
+        || (!isPlainWrite(read) && partition.slots.mayPassALoneResult(read.key()))) {
       abstain(link, read);
+    } else if (claim != null) {
+      awaitClaim(link, partition, read, claim, arrivedNanos);
     } else if (entry != null && Pins.hides(partition, entry, due)) {
       awaitRound(link, partition, read, arrivedNanos);
     } else if (entry != null && due) {
@@ -116,7 +142,9 @@ final class Votes {
     } else if (isToWrite(read)) {
       admitWrite(link, partition, read, entry, now, arrivedNanos);
     } else if (read.want() == Want.VALUE && entry != null && !entry.isTombstone()) {
-      if (cached == null && !disk.isQuickEnoughFor(read)) {
+      if (entry.type().isPaged()) {
+        readPages(link, partition, stamp, read, now, arrivedNanos, pages);
+      } else if (cached == null && !disk.isQuickEnoughFor(read)) {
         voteFromMemory(link, partition, stamp, read, entry, null, now);
       } else if (!replies.admits(
           link, entry.valueBytes(), cached == null ? disk.largeBytes() : 0)) {
@@ -195,7 +223,7 @@ final class Votes {
       Time now,
       long arrivedNanos) {
     if (!partition.isOpenTo(link)) {
-      Holdups.decline(link, read.id(), MirrorLink.refusalFor(link));
+      Holdups.decline(link, read.id(), Reason.READ_ONLY);
       return;
     }
     Reason refusal =
@@ -213,7 +241,7 @@ final class Votes {
     if (refusal != null || !newKey) {
       return refusal;
     }
-    long underWay = shard.reservationBudget().indexBytes();
+    long underWay = shard.indexBytesUnderWay();
     return store.hasRoomForKeysUnderWay(underWay) ? null : Reason.BUSY;
   }
 
@@ -247,6 +275,23 @@ final class Votes {
     }
   }
 
+  private void awaitClaim(
+      Link link, Partition partition, Request.Read read, Claim claim, long arrivedNanos) {
+    if (pins.isWorthWaiting(partition, read.key(), claim, arrivedNanos)) {
+      lookUpAfter(pins.endOf(claim), link, partition, read, arrivedNanos);
+    } else {
+      abstain(link, read);
+    }
+  }
+
+  private void giveWay(Link link, Partition partition, Request.Read read) {
+    readAfter(
+        then -> partition.slots.rightOfWay.afterwards(read.key(), read.writer(), then),
+        link,
+        partition,
+        read);
+  }
+
   private void readFromDisk(
       Link link,
       Partition partition,
@@ -266,6 +311,24 @@ final class Votes {
         now,
         arrivedNanos,
         onNoRoom);
+  }
+
+  private void readPages(
+      Link link,
+      Partition partition,
+      Stamp stamp,
+      Request.Read read,
+      Time now,
+      long arrivedNanos,
+      @Nullable PageReader earlier) {
+    Consumer<@Nullable PageReader> again =
+        reader -> {
+          voice.readClock();
+          lookUp(link, partition, read, arrivedNanos, reader);
+        };
+    Role role = partition.roleForReads(read.key());
+    var vote = new PagedReads.Vote(link, read, stamp, role, now, arrivedNanos, again);
+    paged.read(partition, vote, earlier, disk.isQuickEnoughFor(read));
   }
 
   private void awaitRoom(
@@ -334,6 +397,11 @@ final class Votes {
         lookUp(link, partition, read, arrivedNanos);
       }
     };
+  }
+
+  /** Its version outranks any result that is still to come, and it is shown no value. */
+  private static boolean isPlainWrite(Request.Read read) {
+    return isToWrite(read) && read.writer() != Request.Read.NO_WRITER;
   }
 
   private static boolean isToWrite(Request.Read read) {

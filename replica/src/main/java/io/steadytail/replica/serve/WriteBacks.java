@@ -44,9 +44,10 @@ final class WriteBacks {
   }
 
   private void fetch(Partition partition, Request.Settle settle, Runnable then) {
-    partition.call(
-        settle.holder(),
+    partition.copies.fetch(
+        (body, answered) -> partition.call(settle.holder(), body, answered),
         new Body.Fetch(List.of(settle.key()), Work.FOREGROUND),
+        _ -> true,
         answer -> {
           if (answer != null && answer.body() instanceof Body.Items fetched) {
             store(partition, fetched.items(), new ItemSource.Copy(answer.standing()), then);

@@ -28,6 +28,11 @@ public final class ModelNode {
   public double valuesToServe;
 
   public double valuesToStore;
+  public int valuesPerSlice = 16;
+
+  /** How many of the reads of a slice for a peer are in its estimate. */
+  public double declaredShareOfReads = 1;
+
   public long storeCpuNanos;
   public double repairUrgency = 0.7;
 

@@ -16,7 +16,6 @@ final class ModelShard {
   private static final int VALUE_BYTES = 1_060;
   private static final int READ_BYTES = 4_096;
   private static final int CLEANED_BYTES = 128 << 10;
-  private static final int REPAIR_VALUES = 16;
   private static final int SLICES_AT_ONCE = 2;
   private static final long REFUSAL_CPU_NANOS = 2_000;
   private static final long DEADLINE_NANOS = 1_000_000_000;
@@ -158,7 +157,7 @@ final class ModelShard {
   }
 
   private void repair() {
-    long bytes = REPAIR_VALUES * VALUE_BYTES;
+    long bytes = (long) node.valuesPerSlice * VALUE_BYTES;
     Runnable next =
         () -> {
           repairing--;
@@ -167,16 +166,17 @@ final class ModelShard {
     while (repairing < SLICES_AT_ONCE && node.valuesToServe + node.valuesToStore > 0) {
       repairing++;
       if (node.valuesToServe > 0) {
-        node.valuesToServe = Math.max(0, node.valuesToServe - REPAIR_VALUES);
-        Cost cost = new Cost(REPAIR_VALUES, REPAIR_VALUES * READ_BYTES, 0, bytes);
+        node.valuesToServe = Math.max(0, node.valuesToServe - node.valuesPerSlice);
+        int reads = (int) (node.declaredShareOfReads * node.valuesPerSlice);
+        Cost cost = new Cost(reads, (long) reads * READ_BYTES, 0, bytes);
         pacer.submit(Work.REPAIR, cost, () -> serveValues(next));
       } else {
-        node.valuesToStore = Math.max(0, node.valuesToStore - REPAIR_VALUES);
+        node.valuesToStore = Math.max(0, node.valuesToStore - node.valuesPerSlice);
         pacer.submit(
             Work.REPAIR,
             new Cost(0, 0, bytes, bytes),
             () -> {
-              core.spend(REPAIR_VALUES * node.storeCpuNanos);
+              core.spend(node.valuesPerSlice * node.storeCpuNanos);
               file.write(0, BYTES.asSlice(0, bytes), true, Work.REPAIR, then(ok -> next.run()));
             });
       }
@@ -184,7 +184,7 @@ final class ModelShard {
   }
 
   private void serveValues(Runnable done) {
-    int[] left = {REPAIR_VALUES};
+    int[] left = {node.valuesPerSlice};
     Completion<Integer> read =
         then(
             n -> {
@@ -192,7 +192,7 @@ final class ModelShard {
                 done.run();
               }
             });
-    for (int i = 0; i < REPAIR_VALUES; i++) {
+    for (int i = 0; i < node.valuesPerSlice; i++) {
       file.read(0, BYTES.asSlice(0, READ_BYTES), Work.REPAIR, read);
     }
   }

@@ -1,9 +1,5 @@
 package io.steadytail.server.config;
 
-import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -27,22 +23,11 @@ final class ConfigFile {
 
   ConfigFile(String source, String text, List<String> keys) {
     this.source = source;
-    List<String> lines = text.replaceFirst("^\uFEFF", "").lines().toList();
+    List<String> lines = text.lines().toList();
     for (int i = 0; i < lines.size(); i++) {
       if (!BLANK.matcher(lines.get(i)).matches()) {
         add(i + 1, lines.get(i), keys);
       }
-    }
-  }
-
-  static String text(Path file) throws IOException {
-    if (Files.isDirectory(file)) {
-      throw new IOException(file + " is a folder, not a config file");
-    }
-    try {
-      return Files.readString(file);
-    } catch (CharacterCodingException cause) {
-      throw new IOException(file + " is not UTF-8 text", cause);
     }
   }
 

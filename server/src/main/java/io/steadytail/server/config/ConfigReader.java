@@ -9,6 +9,7 @@ import io.steadytail.server.config.NodeConfig.Addresses;
 import io.steadytail.server.config.NodeConfig.Insecure;
 import io.steadytail.server.config.NodeConfig.Io;
 import io.steadytail.server.config.NodeConfig.SecurityFiles;
+import io.steadytail.server.config.NodeConfig.Snapshots;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +27,7 @@ final class ConfigReader {
           """
           cluster name zone data seeds listen advertise port shard-port-step http-listen http-port
           tls-ca tls-certificate tls-key users allow-insecure shards cache index io background
-          partitions replace-after lease experiments\
+          snapshots partitions replace-after lease experiments\
           """
               .split("\\s+"));
   private static final String LOOPBACK = "127.0.0.1";
@@ -56,6 +57,8 @@ final class ConfigReader {
         file.get("cache", ConfigReader::memory).orElse(DEFAULT_CACHE_BYTES),
         file.get("index", ConfigReader::memory).orElse(DEFAULT_INDEX_BYTES),
         file.get("io", text -> Values.choice(text, Io.class)).orElse(Io.DIRECT),
+        file.get("snapshots", text -> Values.choice(text, Snapshots.class))
+            .orElse(Snapshots.POSSIBLE),
         file.get("background", ConfigReader::background).orElse(SchedulerSettings.defaults()),
         cluster(),
         file.get("experiments", Values::flag).orElse(false));

@@ -46,6 +46,7 @@ public final class ConfigWriter {
     keys.put("cache", size(config.cacheBytes()));
     keys.put("index", size(config.indexBytes()));
     keys.put("io", word(config.io()));
+    keys.put("snapshots", word(config.snapshots()));
     keys.put("background", background(config.background()));
     keys.put("partitions", config.cluster().partitions());
     keys.put("replace-after", duration(config.cluster().replaceAfter()));

@@ -1,6 +1,7 @@
 package io.steadytail.server.config;
 
 import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.core.TextFiles;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.scheduler.SchedulerSettings;
 import java.io.IOException;
@@ -24,6 +25,7 @@ public record NodeConfig(
     long cacheBytes,
     long indexBytes,
     Io io,
+    Snapshots snapshots,
     SchedulerSettings background,
     ClusterSettings cluster,
     boolean experiments) {
@@ -55,6 +57,18 @@ public record NodeConfig(
     YES
   }
 
+  /** Whether the node's volume may ever be put back to an earlier state. */
+  public enum Snapshots {
+    POSSIBLE,
+
+    /**
+     * A restart beside a lost disk then needs no operator, even after a power cut. It is off
+     * because a broken promise loses writes unnoticed: turn it on where nothing can take snapshots.
+     * See journal/returning-and-healing.md.
+     */
+    NEVER
+  }
+
   /** How the data files are read and written. */
   public enum Io {
     DIRECT,
@@ -63,7 +77,7 @@ public record NodeConfig(
 
   /** A mistake in the file is an {@link IllegalArgumentException} that names its line. */
   public static NodeConfig read(Path file) throws IOException {
-    return parse(ConfigFile.text(file), file);
+    return parse(TextFiles.read(file), file);
   }
 
   /** Paths in the text are relative to {@code file}, which need not exist. */

@@ -3,11 +3,8 @@ package io.steadytail.server.cores;
 import io.netty.channel.epoll.Epoll;
 import io.steadytail.core.Loop;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,10 +17,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Cores {
   private static final Logger LOG = LoggerFactory.getLogger(Cores.class);
+  private static final Duration CLIENTS_INTERVAL = Duration.ofMillis(50);
+  private static final Duration TIME_TO_COMPILE = Duration.ofSeconds(30);
   private static final Duration NEW_THREADS_INTERVAL = Duration.ofSeconds(5);
 
   private final int[] numbers;
-  private final List<Thread> loops = new CopyOnWriteArrayList<>();
 
   private Cores(int[] numbers) {
     this.numbers = numbers;
@@ -33,6 +31,13 @@ public final class Cores {
   public static void startGently(int shards) throws IOException {
     if (Epoll.isAvailable() && ownCores(shards).length == 0) {
       new Priorities(false).lower(Priorities.Stage.COLD);
+    }
+  }
+
+  /** Puts this thread, and all that it starts, behind the compilers and other processes. */
+  public static void giveWay() {
+    if (Epoll.isAvailable()) {
+      Threads.setOwnNiceness(Threads.ownNiceness() + 13);
     }
   }
 
@@ -49,42 +54,34 @@ public final class Cores {
       int core = cores.numbers[shard];
       shards.get(shard).execute(() -> settle(core));
     }
-    shards.forEach(shard -> shard.execute(() -> cores.loops.add(Thread.currentThread())));
     return cores;
   }
 
-  /** Call it once the process serves. */
-  public void favourLoops() {
-    favourLoops(() -> true, () -> {});
-  }
-
   /**
-   * The same, and some thread runs {@code onWarm} after the {@link WarmUp}.
+   * Call it once the process serves.
    *
-   * @param hasClients until it holds, compilers on own cores keep their priority. A rebuild fills
-   *     the loops, and would otherwise run on cold code for minutes
+   * @param hasClients until it holds, compilers on own cores keep their priority
+   * @param isWarm whether its warm-up got to its end
    */
-  public void favourLoops(BooleanSupplier hasClients, Runnable onWarm) {
+  public void favourLoops(BooleanSupplier hasClients, boolean isWarm) {
     if (Epoll.isAvailable()) {
       Thread.ofPlatform()
           .name("priorities")
           .daemon()
-          .start(() -> keepPriorities(hasClients, onWarm));
-    } else {
-      onWarm.run();
+          .start(() -> keepPriorities(hasClients, isWarm));
     }
   }
 
-  private void keepPriorities(BooleanSupplier hasClients, Runnable onWarm) {
+  private void keepPriorities(BooleanSupplier hasClients, boolean isWarm) {
     var priorities = new Priorities(numbers.length > 0);
     try {
-      try {
-        awaitWarmCode(priorities, hasClients);
-      } finally {
-        onWarm.run();
-      }
+      priorities.lower(Priorities.Stage.UNASKED);
       while (!hasClients.getAsBoolean()) {
-        Thread.sleep(WarmUp.STEP);
+        Thread.sleep(CLIENTS_INTERVAL);
+      }
+      if (!isWarm) {
+        priorities.lower(Priorities.Stage.COLD);
+        Thread.sleep(TIME_TO_COMPILE);
       }
       while (true) {
         priorities.lower(Priorities.Stage.WARM);
@@ -93,32 +90,6 @@ public final class Cores {
     } catch (IOException | InterruptedException cause) {
       LOG.debug("threads keep their priority", cause);
     }
-  }
-
-  private void awaitWarmCode(Priorities priorities, BooleanSupplier hasClients)
-      throws IOException, InterruptedException {
-    var warmUp = new WarmUp();
-    priorities.lower(Priorities.Stage.UNASKED);
-    boolean asked = false;
-    double busyShare;
-    do {
-      if (!asked && hasClients.getAsBoolean()) {
-        asked = true;
-        priorities.lower(Priorities.Stage.COLD);
-      }
-      long began = System.nanoTime();
-      double worked = meanWorkNanos();
-      Thread.sleep(WarmUp.STEP);
-      busyShare = (meanWorkNanos() - worked) / (System.nanoTime() - began);
-    } while (!warmUp.isOverAfter(priorities.optimiserHasWork(), busyShare));
-  }
-
-  private double meanWorkNanos() {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    return loops.stream()
-        .mapToLong(loop -> threads.getThreadCpuTime(loop.threadId()))
-        .average()
-        .orElse(0);
   }
 
   private static void settle(int core) {

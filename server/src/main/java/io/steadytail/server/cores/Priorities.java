@@ -83,13 +83,6 @@ final class Priorities {
     }
   }
 
-  /** Whether the optimising compiler runs, or waits for a core. */
-  boolean optimiserHasWork() {
-    return names.entrySet().stream()
-        .filter(thread -> thread.getValue().startsWith(OPTIMISER))
-        .anyMatch(thread -> read(thread.getKey(), "stat").contains(") R "));
-  }
-
   private static String read(Path thread, String file) {
     try {
       return Files.readString(thread.resolve(file));

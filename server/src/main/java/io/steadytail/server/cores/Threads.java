@@ -45,6 +45,10 @@ final class Threads {
     return call("getpriority", PRIORITY, PRIO_PROCESS, CALLER);
   }
 
+  static void setOwnNiceness(int niceness) {
+    setNiceness(CALLER, niceness);
+  }
+
   static void setNiceness(int thread, int niceness) {
     call("setpriority", PRIORITY.appendArgumentLayouts(JAVA_INT), PRIO_PROCESS, thread, niceness);
   }

@@ -34,9 +34,9 @@ public record Figures(
    * A key that is read often.
    *
    * @param key with every byte that is not printable ASCII as {@code \xNN}
-   * @param share of its shard's reads
+   * @param share of its shard's requests
    */
-  public record Hot(String key, double share) {}
+  public record Hot(String key, double share, long perSecond) {}
 
   static Figures of(NodeReport report) {
     List<ShardStatus> shards = report.shards().stream().map(NodeReport.Shard::status).toList();
@@ -54,8 +54,8 @@ public record Figures(
         report.scheduler(),
         report.shards().stream()
             .flatMap(shard -> shard.hotKeys().stream())
-            .map(hot -> new Hot(printable(hot.key()), hot.share()))
-            .sorted(Comparator.comparingDouble(hot -> -hot.share()))
+            .map(hot -> new Hot(printable(hot.key()), hot.share(), Math.round(hot.perSecond())))
+            .sorted(Comparator.comparingLong(hot -> -hot.perSecond()))
             .limit(HOT_KEYS_SHOWN)
             .toList(),
         report.shards().stream()

@@ -18,7 +18,6 @@ import io.steadytail.engine.MemoryBudget;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.feed.FeedCodec;
 import io.steadytail.protocol.feed.MirroredCodec;
-import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapCodec;
 import io.steadytail.protocol.map.MapSource;
@@ -421,16 +420,6 @@ public final class Node {
     @Override
     public void ready(int partition, int epoch) {
       copied(partition, epoch);
-    }
-
-    @Override
-    public void keepRole(WriteGate claim, Runnable saved) {
-      loop.execute(() -> requireNonNull(controlLane).keepRole(claim, saved));
-    }
-
-    @Override
-    public void recallRole(Consumer<WriteGate> done) {
-      loop.execute(() -> requireNonNull(controlLane).recallRole(done));
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.steadytail.server.node;
 
 import io.steadytail.core.ClusterVersion;
-import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.map.Member;
@@ -13,8 +12,6 @@ import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.PeerMessage;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -65,7 +62,6 @@ final class PeersAtVersion implements Network {
   private final class Screen implements Receiver {
     private final Receiver replicas;
     private final BooleanSupplier callsRemovedNode;
-    private final Map<Link, Link> olderClients = new HashMap<>();
 
     Screen(Receiver replicas, BooleanSupplier callsRemovedNode) {
       this.replicas = replicas;
@@ -76,10 +72,6 @@ final class PeersAtVersion implements Network {
     public void onMessage(Link link, Message message) {
       if (message instanceof Request.Change change && isAhead(change)) {
         link.send(new Reply.Declined(change.id(), Reply.Reason.NOT_UPGRADED));
-      } else if (clusterVersion < ClusterVersion.FEED && message instanceof FeedMessage request) {
-        link.send(new FeedMessage.Refused(request.id(), FeedMessage.Reason.NOT_UPGRADED));
-      } else if (link.versions().newest() < ClusterVersion.TYPES && message instanceof Request) {
-        replicas.onMessage(olderClients.computeIfAbsent(link, StringsOnlyLink::new), message);
       } else if (!(message instanceof PeerMessage)
           || link.versions().newest() >= clusterVersion
           || callsRemovedNode.getAsBoolean()) {
@@ -94,8 +86,7 @@ final class PeersAtVersion implements Network {
 
     @Override
     public void onDown(Link link) {
-      Link older = olderClients.remove(link);
-      replicas.onDown(older == null ? link : older);
+      replicas.onDown(link);
     }
   }
 }

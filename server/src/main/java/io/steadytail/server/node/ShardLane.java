@@ -87,7 +87,7 @@ final class ShardLane {
 
   /** Whether its cache is still being filled, or its code compiled. Any thread may ask. */
   boolean isWarming() {
-    return warming || loop().isCold();
+    return warming;
   }
 
   /** Any thread may call it, before the store opens. */

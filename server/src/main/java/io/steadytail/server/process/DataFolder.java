@@ -15,11 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -34,20 +35,24 @@ final class DataFolder implements AutoCloseable {
   private static final long MARK_AGAIN_NANOS = 1_000_000_000;
 
   private final List<Path> subfolders = new ArrayList<>();
-  private final Map<Path, Marks> marks = new HashMap<>();
-  private final Map<Path, HighWater> highWaters = new ConcurrentHashMap<>();
+  private final Map<Path, Marks> marks = new ConcurrentHashMap<>();
   private final Path path;
+  private final Host host;
   private final FileChannel lock;
-  private boolean storesClosed;
 
-  private DataFolder(Path path, FileChannel lock) {
+  private DataFolder(Path path, Host host, FileChannel lock) {
     this.path = path;
+    this.host = host;
     this.lock = lock;
   }
 
   /** For a node that is to run from it. */
   static DataFolder lock(Path path) throws IOException {
-    DataFolder folder = lockStopped(path);
+    return lock(path, Host.THIS);
+  }
+
+  static DataFolder lock(Path path, Host host) throws IOException {
+    DataFolder folder = lockStopped(path, host);
     try {
       FolderMove.requireNotHandedOver(path);
       return folder;
@@ -58,13 +63,13 @@ final class DataFolder implements AutoCloseable {
   }
 
   /** For a command that changes it while no node runs. */
-  static DataFolder lockStopped(Path path) throws IOException {
+  static DataFolder lockStopped(Path path, Host host) throws IOException {
     var lock = FileChannel.open(createDurably(path).resolve(LOCK), CREATE, WRITE);
     if (lock.tryLock() == null) {
       lock.close();
       throw new IOException("the data folder " + path + " is already in use by another process");
     }
-    return new DataFolder(path, lock);
+    return new DataFolder(path, host, lock);
   }
 
   /** The number that the node joined with, so that a bigger machine keeps it. */
@@ -98,32 +103,29 @@ final class DataFolder implements AutoCloseable {
 
   /** For the store in a subfolder. {@link #provenance} sets it to what was last noted. */
   HighWater highWaterOf(Path subfolder) {
-    return highWaters.computeIfAbsent(subfolder, _ -> new HighWater());
+    return marksOf(subfolder).highWater();
   }
 
-  private Marks newMarks(Path shard) {
-    return new Marks(shard, highWaterOf(shard));
+  Marks marksOf(Path shard) {
+    return marks.computeIfAbsent(shard, _ -> new Marks(shard, host));
   }
 
   /** One shard's copied files make it a copy. Call it once, before the stores open. */
   Provenance provenance() throws IOException {
-    Provenance found = examine();
+    Map<Path, LastRun> lastRuns = new LinkedHashMap<>();
+    for (Path shard : shardFolders()) {
+      lastRuns.put(shard, new LastRun(shard, host));
+    }
+    Provenance found = examine(lastRuns);
     if (found != Provenance.OWN) {
       syncCopy(path);
     }
-    for (Path shard : shardFolders()) {
-      Beat.markIn(shard).ifPresent(highWaterOf(shard)::set);
-      if (found == Provenance.OWN) {
-        // These take the ledger's place until there is a new one.
-        newMarks(shard).keepWithoutLedger();
-      }
-      try {
-        FileLedger.discard(shard);
-      } catch (IOException cause) {
-        LOG.warn("Can't empty the ledger of {}: {}", shard, cause.toString());
-      }
+    for (var last : lastRuns.entrySet()) {
+      marksOf(last.getKey()).begin(last.getValue(), found.isCopy());
     }
-    makeOwnerLink();
+    if (Files.deleteIfExists(path.resolve(LastRun.LINK_OF_0_5))) {
+      Origin.sync(path);
+    }
     return found;
   }
 
@@ -150,29 +152,14 @@ final class DataFolder implements AutoCloseable {
     Origin.sync(folder);
   }
 
-  private void makeOwnerLink() {
-    Path link = path.resolve(FileLedger.OWNER_LINK);
-    try {
-      if (!Files.isSymbolicLink(link)) {
-        Files.deleteIfExists(link);
-        Files.createSymbolicLink(link, Path.of(LOCK));
-      }
-    } catch (IOException cause) {
-      LOG.warn("Can't make {}: {}", link, cause.toString());
-    }
-  }
-
-  private Provenance examine() throws IOException {
+  private Provenance examine(Map<Path, LastRun> lastRuns) throws IOException {
     boolean isForced = false;
-    for (Path shard : shardFolders()) {
-      if (Origin.isForced(shard)) {
-        isForced = true;
-      } else if (Origin.isCopy(shard)) {
-        return Provenance.COPIED;
-      } else if (Origin.isRestored(shard)) {
-        keepVerdict(shard);
+    for (var last : lastRuns.entrySet()) {
+      if (last.getValue().isCopy()) {
+        keepVerdict(last.getKey());
         return Provenance.COPIED;
       }
+      isForced |= Origin.isForced(last.getKey());
     }
     if (isForced) {
       return Provenance.FORCED;
@@ -183,32 +170,32 @@ final class DataFolder implements AutoCloseable {
   }
 
   /**
-   * Keeps the marks fresh, and so blocks for as long as the folder is locked. Call it only once the
-   * replicas have saved what {@link #provenance} said.
+   * Keeps a shard's marks fresh, and so blocks for as long as the folder is locked.
+   *
+   * @param awaitTurn returns when the disk may be used
    */
-  void markAsOriginal() {
+  void keepMarks(int shard, Runnable awaitTurn) {
+    Marks kept = marksOf(shardFolders().get(shard));
     while (lock.isOpen()) {
-      shardFolders().forEach(this::keepMarks);
+      kept.keep();
       LockSupport.parkNanos(MARK_AGAIN_NANOS);
+      awaitTurn.run();
     }
   }
 
-  /**
-   * Makes every backup that lacks a write older than the marks. Call it once the stores have
-   * closed, and only where {@link #markAsOriginal} may be called. It blocks.
-   */
-  synchronized void markAsClosed() {
-    storesClosed = true;
-    shardFolders().forEach(shard -> marks.computeIfAbsent(shard, this::newMarks).keepLast());
+  /** Call it only once the replicas have saved what {@link #provenance} said. It blocks. */
+  void markAsOriginal() {
+    shardFolders().forEach(shard -> marksOf(shard).vouch());
   }
 
-  private synchronized void keepMarks(Path shard) {
-    if (!storesClosed && lock.isOpen()) {
-      marks.computeIfAbsent(shard, this::newMarks).keep();
+  /** Call it once the stores have closed. Each shard syncs on a thread of its own. It blocks. */
+  void markAsClosed() {
+    try (var threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
+      shardFolders().forEach(shard -> threads.execute(marksOf(shard)::keepLast));
     }
   }
 
-  /** The ledger is about to go, and a crash may follow before replicas have saved. */
+  /** The store's writes will hide what showed it, and a crash may come before replicas save it. */
   private static void keepVerdict(Path shard) {
     try {
       Origin.markAsCopy(shard);

@@ -23,8 +23,6 @@ import java.util.concurrent.TimeUnit;
  * @param touched the time of its last change of any kind, which no tool can set
  */
 record FileTimes(long created, long modified, long touched) {
-  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
-
   /** Empty for an empty file too: a scrub leaves one if it opens a run that was just deleted. */
   static Optional<FileTimes> of(Path file) throws IOException {
     try {
@@ -50,14 +48,14 @@ record FileTimes(long created, long modified, long touched) {
     return TimeUnit.NANOSECONDS.toMillis(created);
   }
 
-  /** Whether it was given an older time than that of a write which it once had. */
-  boolean wasSetBackFrom(long written) {
-    return touched != modified && modified < written && modified != written - written % SECOND;
+  /** Whether its last change was no write, but one of its times, owner, rights or names. */
+  boolean isTouchedSinceWritten() {
+    return touched != modified;
   }
 
   /** Whether it was made after then, and given an older time. */
   boolean wasPutBackAfter(long time) {
-    return touched != modified && created > Math.max(time, modified);
+    return isTouchedSinceWritten() && created > Math.max(time, modified);
   }
 
   private static Map<String, Object> attributesOf(Path file) throws IOException {

@@ -51,13 +51,14 @@ public final class FolderMove {
             folder + " is itself a copy, which may be old. Let its node catch up first");
       }
       for (Path shard : shardsOf(folder)) {
-        Optional<HighWater.Mark> reached = Beat.markIn(shard);
-        Origin.mark(shard);
-        Beat.renew(shard, reached.orElse(null));
+        var last = new LastRun(shard, Host.THIS);
+        markAsStopped(shard, last, last.reached());
       }
+      Files.deleteIfExists(folder.resolve(LastRun.LINK_OF_0_5));
       HandOverMark mark = contentsOf(folder);
       mark.write(folder.resolve(MARK));
       Origin.sync(folder);
+      Beat.awaitAge();
       return mark.ticket();
     }
   }
@@ -85,7 +86,7 @@ public final class FolderMove {
                 + " adopted, or ever will be, add --force");
       }
       if (ticket != null) {
-        requireAsHandedOver(folder, ticket);
+        requireAsHandedOver(folder, ticket.strip());
       } else if (!force) {
         throw new IOException(
             folder
@@ -95,19 +96,29 @@ public final class FolderMove {
       DataFolder.syncCopy(folder);
       boolean isKnownCurrent = ticket != null || (isMarked && !isCopy(folder));
       for (Path shard : shardsOf(folder)) {
-        FileLedger.discard(shard);
         if (isKnownCurrent) {
-          Origin.mark(shard);
           // Only an opening can tell whether the log has come that far.
-          Beat.renew(shard, Beat.markCopiedTo(shard).orElse(null));
+          markAsStopped(shard, new LastRun(shard, Host.THIS), Beat.markCopiedTo(shard));
         } else {
           Files.deleteIfExists(shard.resolve(Beat.FILE));
+          Files.deleteIfExists(shard.resolve(Beat.DRAFT));
           Origin.markAsForced(shard);
         }
       }
+      Files.deleteIfExists(folder.resolve(LastRun.LINK_OF_0_5));
       Files.deleteIfExists(folder.resolve(MARK));
       Origin.sync(folder);
     }
+  }
+
+  /** Vouches for the files as they are. A change of their owner may follow. */
+  private static void markAsStopped(Path shard, LastRun last, Optional<HighWater.Mark> reached)
+      throws IOException {
+    Beat.renew(shard, reached.orElse(null), last.latestChangeNanos());
+    Origin.mark(shard);
+    LastRun.resetCanary(shard);
+    new StopMark(last.end().orElse(null)).write(shard);
+    MemoryMark.delete(Host.THIS, shard);
   }
 
   private static void requireAsHandedOver(Path folder, String ticket) throws IOException {
@@ -136,12 +147,12 @@ public final class FolderMove {
     if (!Files.isRegularFile(folder.resolve(DataFolder.CONTROL).resolve("node"))) {
       throw new IOException(folder + " is not the data folder of a node that has joined a cluster");
     }
-    return DataFolder.lockStopped(folder);
+    return DataFolder.lockStopped(folder, Host.THIS);
   }
 
   private static boolean isCopy(Path folder) throws IOException {
     for (Path shard : shardsOf(folder)) {
-      if (Origin.isCopy(shard) || Origin.isRestored(shard) || Origin.isForced(shard)) {
+      if (new LastRun(shard, Host.THIS).isCopy() || Origin.isForced(shard)) {
         return true;
       }
     }

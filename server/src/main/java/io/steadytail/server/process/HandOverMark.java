@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
@@ -24,7 +25,15 @@ import java.util.zip.CheckedInputStream;
  */
 record HandOverMark(List<String> lines) {
   /** These tell the original from its copies, and a hand-over changes them. */
-  private static final Set<String> LEFT_OUT = Set.of(Origin.FILE, Beat.FILE, FileLedger.FILE);
+  private static final Pattern LEFT_OUT =
+      Pattern.compile(
+          String.join(
+              "|",
+              Origin.FILE,
+              Beat.FILE,
+              LastRun.CANARY,
+              StopMark.PREFIX + ".*",
+              Beat.POSITION_PREFIX + ".*"));
 
   private static final int TICKET_LENGTH = 13;
 
@@ -35,7 +44,7 @@ record HandOverMark(List<String> lines) {
       try (var entries = Files.list(subfolder)) {
         for (Path file : entries.filter(Files::isRegularFile).toList()) {
           String name = String.valueOf(file.getFileName());
-          if (!LEFT_OUT.contains(name)) {
+          if (!LEFT_OUT.matcher(name).matches()) {
             lines.add("%s/%s %08x".formatted(subfolder.getFileName(), name, checksumOf(file)));
           }
         }
@@ -63,6 +72,8 @@ record HandOverMark(List<String> lines) {
     return lines.stream()
         .filter(line -> !present.contains(line))
         .map(line -> line.substring(0, line.lastIndexOf(' ')))
+        // Release 0.5.0 lists a stop's mark.
+        .filter(name -> !name.contains("/" + StopMark.PREFIX))
         .findFirst();
   }
 

@@ -36,35 +36,23 @@ final class Origin {
 
   private Origin() {}
 
-  /**
-   * With neither this file nor a ledger, a folder is from an older release, or one has adopted it.
-   */
+  /** Whether the file is a copy's, or contradicts the rest of the folder. */
   static boolean isCopy(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
+    int format = formatOf(folder);
     if (!Files.exists(file)) {
-      return Files.exists(folder.resolve(FileLedger.FILE));
+      // A node makes a beat before its store, and the canary after its first origin.
+      return Files.exists(folder.resolve(LastRun.CANARY))
+          || (format >= FIRST_FORMAT_WITH_ORIGIN && !Beat.isOwn(folder) && !Beat.hasDraft(folder));
     }
     // If only one of the two is unknown, the file has come from another file system.
-    return !textOf(file).startsWith(creationOf(file));
-  }
-
-  /** Whether files were put back around it, or without it. */
-  static boolean isRestored(Path folder) throws IOException {
-    // A backup of an older release may have taken the ledger with it.
-    int format = formatOf(folder);
-    return Beat.isCopy(folder)
-        || FileLedger.showsRestore(folder)
+    return !textOf(file).startsWith(creationOf(file))
         || (says(folder, UPGRADED) && format > 0 && format < FIRST_FORMAT_WITH_LEDGER);
   }
 
-  /**
-   * Whether the folder is a copy that only an operator's word makes current. Earlier releases took
-   * that word by deleting the file.
-   */
+  /** Whether the folder was a copy that only an operator's word made current. */
   static boolean isForced(Path folder) throws IOException {
-    return Files.exists(folder.resolve(FILE))
-        ? says(folder, FORCED) && !isCopy(folder) && !isRestored(folder)
-        : formatOf(folder) >= FIRST_FORMAT_WITH_ORIGIN && !isCopy(folder) && isRestored(folder);
+    return says(folder, FORCED);
   }
 
   /** False if release 0.4.0 has marked the folder last, which leaves any {@link Beat} as it was. */
@@ -76,13 +64,6 @@ final class Origin {
   static long markedAtNanos(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     return Files.exists(file) ? timeOfCreation(file).to(TimeUnit.NANOSECONDS) : 0;
-  }
-
-  /** The folder must be marked, which sets a time of change that differs from that of creation. */
-  static boolean hasTimeOfCreation(Path folder) throws IOException {
-    var times = Files.readAttributes(folder.resolve(FILE), BasicFileAttributes.class);
-    return !times.creationTime().equals(times.lastModifiedTime())
-        && times.creationTime().toMillis() != 0;
   }
 
   /**

@@ -5,6 +5,8 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 
@@ -14,13 +16,23 @@ import javax.crypto.spec.PBEKeySpec;
  * <p>The salt of a {@link RandomPasswords random password} ends in a hint, which picks it out of
  * any number of guesses at once. A chosen password must have none: a guesser could then try
  * millions a second.
+ *
+ * <p>Editors and shells pad a password with a byte-order mark or blanks that nobody sees. Those are
+ * left out here, where every kind of client gains by it.
  */
 record PasswordHash(int rounds, byte[] salt, byte[] hash) {
   private static final String SCHEME = "pbkdf2-sha256";
   private static final int ROUNDS = 600_000;
   private static final int HINT_AT = 16 - RandomPasswords.DIGEST_BYTES;
 
-  static PasswordHash of(String password) {
+  private static final Pattern PADDING = Pattern.compile("(?U)^[\\s\uFEFF]++|(?<!\\s)\\s++$");
+
+  static String unpadded(String password) {
+    return PADDING.matcher(password).replaceAll("");
+  }
+
+  static PasswordHash of(String given) {
+    String password = unpadded(given);
     byte[] salt = new byte[16];
     new SecureRandom().nextBytes(salt);
     if (RandomPasswords.wasDrawn(password)) {
@@ -44,14 +56,19 @@ record PasswordHash(int rounds, byte[] salt, byte[] hash) {
         Integer.parseInt(parts[1]), base64.decode(parts[2]), base64.decode(parts[3]));
   }
 
-  boolean matches(String password) {
+  /** Release 0.5.0 hashed a password with its padding. */
+  boolean matches(String given) {
+    return Stream.of(unpadded(given), given).distinct().anyMatch(this::isHashOf);
+  }
+
+  private boolean isHashOf(String password) {
     return MessageDigest.isEqual(derive(password, salt, rounds), hash);
   }
 
   /** Quick, and no proof either way. */
   boolean hintsAt(String password) {
     return MessageDigest.isEqual(
-        hint(salt, password), Arrays.copyOfRange(salt, HINT_AT, salt.length));
+        hint(salt, unpadded(password)), Arrays.copyOfRange(salt, HINT_AT, salt.length));
   }
 
   String encoded() {

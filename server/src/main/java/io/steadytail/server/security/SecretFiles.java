@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.steadytail.core.TextFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -62,15 +63,19 @@ public final class SecretFiles {
     }
   }
 
-  /** The first line of a file. */
+  /** The first line of a file, as clients send it. {@link PasswordHash} ignores its padding. */
   public static String readPassword(Path file) throws IOException {
-    return Files.readString(file).lines().findFirst().orElse("");
+    return TextFiles.readVerbatim(file).lines().findFirst().orElse("");
   }
 
-  /** The first two lines that are not empty. */
+  /** The first two lines that are not blank. */
   static List<String> readPasswords(Path file) throws IOException {
     List<String> lines =
-        Files.readString(file).lines().filter(line -> !line.isEmpty()).limit(2).toList();
+        TextFiles.readVerbatim(file)
+            .lines()
+            .filter(line -> !PasswordHash.unpadded(line).isEmpty())
+            .limit(2)
+            .toList();
     if (lines.isEmpty()) {
       throw new IOException(file + " holds no password");
     }

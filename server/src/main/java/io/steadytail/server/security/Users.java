@@ -2,10 +2,10 @@ package io.steadytail.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.steadytail.core.TextFiles;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.transport.Credentials;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -38,7 +38,7 @@ public final class Users {
   /** Errors name the line but never quote it, since it may hold a password. */
   public static Users read(Path file) throws IOException {
     var users = new Users();
-    List<String> lines = Files.readString(file).replace("\uFEFF", "").lines().toList();
+    List<String> lines = TextFiles.read(file).lines().toList();
     for (int i = 0; i < lines.size(); i++) {
       try {
         users.readLine(lines.get(i).strip());
@@ -83,8 +83,8 @@ public final class Users {
     if (!name.matches("[\\w.@-]{1,64}")) {
       throw new IllegalArgumentException("a user's name is up to 64 letters, digits and ._@-");
     }
-    int bytes = password.getBytes(UTF_8).length;
-    if (bytes < 8 || bytes > Credentials.MAX_BYTES) {
+    if (PasswordHash.unpadded(password).getBytes(UTF_8).length < 8
+        || password.getBytes(UTF_8).length > Credentials.MAX_BYTES) {
       throw new IllegalArgumentException("a password has 8 to " + Credentials.MAX_BYTES + " bytes");
     }
     Rights given = rightsNamed(rights);

@@ -55,10 +55,11 @@ class NodeConfigTest {
   }
 
   @Test
-  void aFileSavedOnWindowsWithQuotesAndCommentsMeansTheSame() {
+  void aFileSavedOnWindowsWithQuotesAndCommentsMeansTheSame(@TempDir Path dir) throws IOException {
     String typed =
         "\uFEFF# a node\r\nNAME:\t\"a\"  # who\r\n\r\n data='store' \r\nseeds=a:1 [::1]:2\u00a0";
-    assertThat(parse(typed)).isEqualTo(parse(LEAST));
+    Path file = Files.writeString(dir.resolve("node.conf"), typed);
+    assertThat(NodeConfig.read(file)).isEqualTo(NodeConfig.parse(LEAST, file));
   }
 
   @ParameterizedTest

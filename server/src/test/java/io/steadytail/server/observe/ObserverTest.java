@@ -270,6 +270,7 @@ class ObserverTest {
             alone,
             Contact.full(),
             behind,
+            Map.of(),
             List.of(),
             0,
             0,

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.steadytail.engine.log.HighWater;
 import io.steadytail.replica.Provenance;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,8 +29,10 @@ class FolderMoveTest {
       Files.createFile(folder.subfolder(DataFolder.CONTROL).resolve("node"));
       Path shard = folder.subfolder("shard-0");
       Files.createFile(shard.resolve("log-1"));
-      new Marks(shard, new HighWater()).keep();
-      assumeTrue(Origin.hasTimeOfCreation(shard), "files here have no time of creation");
+      folder.markAsOriginal();
+      assumeTrue(
+          FileTimes.read(shard.resolve(Beat.FILE)).hasCreation(),
+          "files here have no time of creation");
     }
   }
 
@@ -91,6 +92,16 @@ class FolderMoveTest {
     assertThatThrownBy(() -> FolderMove.adopt(copy, ticket, false)).hasMessageContaining(LOG);
     Files.copy(original.resolve(LOG), copy.resolve(LOG), REPLACE_EXISTING);
     FolderMove.adopt(copy, ticket, false);
+    assertThat(start(copy)).isEqualTo(Provenance.OWN);
+  }
+
+  @Test
+  void aTicketMayEndInACarriageReturn() throws Exception {
+    String ticket = FolderMove.handOver(original);
+    Path copy = copy("copy");
+
+    FolderMove.adopt(copy, ticket + "\r", false);
+
     assertThat(start(copy)).isEqualTo(Provenance.OWN);
   }
 

@@ -4,7 +4,6 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import io.steadytail.engine.log.HighWater;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,8 +82,8 @@ class OriginTest {
     Path full = marked("full");
     String origin = Files.readString(full.resolve(Origin.FILE));
     Files.createDirectories(full.resolve(Origin.FILE + ".new/obstacle"));
-    var marks = new Marks(full, new HighWater());
-    marks.keep();
+    var marks = new Marks(full, Host.THIS);
+    marks.vouch();
     Path beat = full.resolve(Beat.FILE);
     FileTime backedUp = Files.getLastModifiedTime(beat);
     Thread.sleep(50);
@@ -92,9 +91,9 @@ class OriginTest {
     marks.keepLast();
 
     assertThat(full.resolve(Origin.FILE)).hasContent(origin);
-    assertThat(Origin.isCopy(full) || Origin.isRestored(full)).isFalse();
+    assertThat(new LastRun(full, Host.THIS).isCopy()).isFalse();
     Files.setLastModifiedTime(beat, backedUp);
-    assertThat(Origin.isRestored(full)).isTrue();
+    assertThat(new LastRun(full, Host.THIS).isCopy()).isTrue();
   }
 
   @Test
@@ -121,8 +120,8 @@ class OriginTest {
   @Test
   void aMarkThatFailsIsTriedAgain() throws Exception {
     Path obstacle = Files.createDirectories(dir.resolve(Origin.FILE + ".new/obstacle"));
-    var marks = new Marks(dir, new HighWater());
-    marks.keep();
+    var marks = new Marks(dir, Host.THIS);
+    marks.vouch();
     assertThat(dir.resolve(Origin.FILE)).doesNotExist();
     assertThat(Origin.isCopy(dir)).isFalse();
 

@@ -3,7 +3,6 @@ package io.steadytail.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.steadytail.engine.log.HighWater;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -58,14 +57,14 @@ class ReplacementTest {
   @Test
   void aBeatIsSyncedBeforeItGetsItsNameAndTheFolderAfter() throws IOException {
     Path shard = Files.createDirectory(dir.resolve("shard-0"));
-    var marks = new Marks(shard, new HighWater());
-    marks.keep();
+    var marks = new Marks(shard, Host.THIS);
+    marks.vouch();
     Path events = dir.resolve("syncs.jfr");
 
     try (var recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold();
       recording.start();
-      marks.keepWithoutLedger();
+      marks.keep();
       recording.stop();
       recording.dump(events);
     }

@@ -63,7 +63,7 @@ final class Aftermath {
           if (mayNeedOperator || waitingForOperator().allMatch(this::followsFromOneLoss)) {
             acceptAnyLoss(mayNeedOperator);
           }
-          return convergence.whatIsNotWhole().or(this::whatIsUnanswered);
+          return convergence.whatIsNotWhole().or(this::whatIsUnanswered).or(this::whatIsClosed);
         });
     requireSuccess(readEveryKey(WHILE_CATCHING_UP, false));
     cluster.awaitNo(() -> convergence.whatIsNotSettled().or(convergence::whatIsUnreadable));
@@ -139,6 +139,12 @@ final class Aftermath {
         .filter(client -> !client.isIdle())
         .map(client -> client + " never gets its answer")
         .findFirst();
+  }
+
+  private Optional<String> whatIsClosed() {
+    return cluster.operator().isOpening()
+        ? Optional.of("standby open never ends")
+        : Optional.empty();
   }
 
   /** Does as such a node's log says. */

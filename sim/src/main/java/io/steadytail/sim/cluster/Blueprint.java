@@ -3,6 +3,7 @@ package io.steadytail.sim.cluster;
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.protocol.change.Interpreter;
+import io.steadytail.protocol.collection.Paging;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.scheduler.SchedulerSettings;
 import java.time.Duration;
@@ -74,7 +75,9 @@ public record Blueprint(
             oneOf(random, 700, 1 << 20, 1 << 20, 1 << 20),
             // A snapshot from since the last pulse passes for a restart, and must be tried too.
             Duration.ofMillis(pingMillis % 2 == 0 ? 6000 : 5 * pingMillis),
-            SimScripts.INTERPRETER);
+            SimScripts.INTERPRETER,
+            // Small enough for a few rows to fill several pages.
+            new Paging(pingMillis % 4 == 0 ? 24 : 10, pingMillis % 3 == 0 ? 64 : 2));
     // Partitions are rebuilt in a convoy only if several share a source.
     int several = pingMillis % 3 == 0 ? 2 : 4;
     return new Blueprint(
@@ -123,6 +126,11 @@ public record Blueprint(
 
   public Blueprint withInterpreter(Interpreter interpreter) {
     ReplicaSettings other = replica.withInterpreter(interpreter);
+    return new Blueprint(nodes, maxShards, throughCodecs, cluster, other, engine, scheduler);
+  }
+
+  public Blueprint withPageBytes(int bytes) {
+    ReplicaSettings other = replica.withPaging(new Paging(bytes, 4));
     return new Blueprint(nodes, maxShards, throughCodecs, cluster, other, engine, scheduler);
   }
 

@@ -5,16 +5,20 @@ import static java.util.Objects.requireNonNull;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
+import io.steadytail.engine.PagedValues;
 import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.collection.PagedRows;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.slot.SlotLogs;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,8 +64,8 @@ final class Convergence {
   }
 
   /**
-   * The same, and the three copies are equal, with no tombstone or record, and no other node has
-   * one.
+   * The same, and the three copies and their chains are equal, with no tombstone or record, and no
+   * other node has one.
    */
   Optional<String> whatIsNotSettled() {
     Optional<String> trouble = whatIsNotWhole();
@@ -74,6 +78,7 @@ final class Convergence {
   /** Reads every copy of every value. A damaged one is reported to its node by being read. */
   Optional<String> whatIsUnreadable() {
     List<String> unread = new ArrayList<>();
+    Map<String, byte[]> firstCopies = new TreeMap<>();
     for (SimNode node : cluster.members()) {
       for (int p = 0; p < cluster.map().placements().size(); p++) {
         Store store = node.storeOf(p);
@@ -92,6 +97,11 @@ final class Convergence {
                 }
                 if (value != null) {
                   unread.remove(copy);
+                  byte[] packed = PagedRows.packed(entry.with(value)).value();
+                  byte[] other = firstCopies.putIfAbsent(key + " " + entry.version(), packed);
+                  if (other != null && !Arrays.equals(other, packed)) {
+                    throw new Violation(key, "two copies of one version of " + key + " differ");
+                  }
                 }
               });
         }
@@ -124,7 +134,15 @@ final class Convergence {
       if (node.storeOf(partition).size(Records.of(partition)).values() > 0) {
         return Optional.of(node + " keeps records of partition " + partition);
       }
+      if (strayPages(node.storeOf(partition), partition) != 0) {
+        return Optional.of(node + " keeps pages that no key of partition " + partition + " has");
+      }
       List<String> copy = new ArrayList<>();
+      SlotLogs.savedIn(node.storeOf(partition), partition)
+          .forEach((slot, mark) -> copy.add("slot " + slot + " " + mark.position()));
+      if (!copy.isEmpty() && !holders.contains(node.id())) {
+        return Optional.of(node + " keeps " + copy + " of a partition that has left");
+      }
       for (Entry entry : entries(node.storeOf(partition), partition)) {
         String held = Values.decode(entry.key()) + " " + entry.version() + " " + entry.type();
         if (!holders.contains(node.id())) {
@@ -145,6 +163,16 @@ final class Convergence {
     return copies.values().stream().distinct().count() == 1
         ? Optional.empty()
         : Optional.of("the copies of partition " + partition + " differ: " + copies);
+  }
+
+  private static long strayPages(Store store, int partition) {
+    Store.PartitionSize held = store.size(Records.pagesOf(partition));
+    long stray = held.values() + held.tombstones();
+    for (Entry entry : entries(store, partition)) {
+      var layout = store.paged().layout(partition, entry.key(), PagedValues.View.DURABLE);
+      stray -= layout == null ? 0 : layout.pageCount() + 1;
+    }
+    return stray;
   }
 
   static List<Entry> entries(Store store, int partition) {

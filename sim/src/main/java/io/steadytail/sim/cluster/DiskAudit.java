@@ -9,6 +9,7 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.LsmStore;
 import io.steadytail.engine.Records;
+import io.steadytail.protocol.collection.PagedRows;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Wire;
 import io.steadytail.sim.history.Violation;
@@ -133,7 +134,7 @@ public final class DiskAudit {
         Long.MAX_VALUE,
         got -> value.complete(Optional.ofNullable(got)));
     world.await(value::isDone);
-    return value.join().map(entry::with);
+    return value.join().map(entry::with).map(PagedRows::packed);
   }
 
   private static void require(SimNode node, boolean holds, String otherwise) {

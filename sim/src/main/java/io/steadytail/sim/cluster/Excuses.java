@@ -3,7 +3,9 @@ package io.steadytail.sim.cluster;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.map.Slots;
 import io.steadytail.sim.history.History;
+import io.steadytail.sim.history.History.Sight;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Chooses the keys whose history an accepted loss excuses: those whose newest readable copy, on any
@@ -86,6 +89,35 @@ final class Excuses {
   }
 
   private boolean survives(String key) {
+    return outcomesOf(key).stream().allMatch(one -> history.couldHaveRead(takenNanos, List.of(one)))
+        && (!history.isInATransaction(key) || couldBeReadTogether(keptBeside(key), List.of()));
+  }
+
+  /** Includes the key itself. */
+  private List<String> keptBeside(String key) {
+    int slot = Slots.of(Values.encode(key));
+    return judged.stream()
+        .filter(other -> !granted.contains(other) && Slots.of(Values.encode(other)) == slot)
+        .filter(history::isInATransaction)
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * An uncertain transaction may explain what is left of one key, while another shows that it never
+   * ran. One of them has then lost a write. Any outcomes that fit together spare them all.
+   */
+  private boolean couldBeReadTogether(List<String> keys, List<Sight> chosen) {
+    if (chosen.size() == keys.size()) {
+      return keys.size() < 2 || history.couldHaveRead(takenNanos, chosen);
+    }
+    return outcomesOf(keys.get(chosen.size())).stream()
+        .map(next -> Stream.concat(chosen.stream(), Stream.of(next)).toList())
+        .anyMatch(more -> couldBeReadTogether(keys, more));
+  }
+
+  /** Each state that the command may leave the key in. */
+  private List<Sight> outcomesOf(String key) {
     List<Copy> left = copies.getOrDefault(key, List.of());
     Version least =
         left.stream()
@@ -100,10 +132,8 @@ final class Excuses {
         .forEach(copy -> outcomes.put(copy.item().version(), Content.of(copy.item())));
     outcomes.keySet().removeIf(version -> !version.isAtLeast(least));
     return outcomes.values().stream()
-        .allMatch(
-            held ->
-                history.couldHaveRead(
-                    key, takenNanos, held.exists() ? Values.name(held.valueBytes()) : null, held));
+        .map(held -> new Sight(key, held.exists() ? Values.name(held.valueBytes()) : null, held))
+        .toList();
   }
 
   private int partitionOf(String key) {

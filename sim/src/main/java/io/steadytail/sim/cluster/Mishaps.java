@@ -79,7 +79,8 @@ final class Mishaps implements SimNetwork.Filter {
           reserved.merge(exchange.partition(), exchange.standing().reserved(), Math::max);
       if (exchange.standing().whole()) {
         copy.outAtStarts.clear();
-        copy.outWhenWhole = copy.out;
+        // Under an escrow, a snapshot's later life may have taken the third back unseen.
+        copy.outWhenWhole = exchange.standing().escrow() == null ? copy.out : Member.NONE;
       } else if (copy.silentSinceStart || exchange.body() instanceof Body.Farewell) {
         copy.noteStart(reservedTerm);
       }

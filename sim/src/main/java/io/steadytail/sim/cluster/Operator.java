@@ -3,13 +3,17 @@ package io.steadytail.sim.cluster;
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.core.VersionRange;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.MapFollower;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
+import io.steadytail.standby.Roles;
+import io.steadytail.standby.Site;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
@@ -21,6 +25,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Gives the production admin commands, and repeats each one until it has worked. */
@@ -29,6 +35,10 @@ public final class Operator {
 
   private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final Duration POLL = Duration.ofMillis(10);
+
+  private static final Pattern ALSO_SILENT = Pattern.compile("no answer from (.+?) either");
+
   private final SimCluster cluster;
   private final SimLoop loop;
   private final Network network;
@@ -36,6 +46,8 @@ public final class Operator {
   private final Set<SimNode> cutOff = new HashSet<>();
   private int openCommands;
   private int openRemovals;
+  private boolean opensAfterLoss = true;
+  private int openings;
 
   Operator(SimCluster cluster) {
     this.cluster = cluster;
@@ -44,6 +56,57 @@ public final class Operator {
         .network()
         .setVersions(HOST, new VersionRange(Releases.PRESENT.oldest(), Releases.NEXT.newest()));
     network = cluster.network().attach(loop, HOST);
+    cluster.network().addFilter((_, _, message, _) -> noteOrder(message));
+  }
+
+  /** Whoever gives the order, the command prints the next step. */
+  private boolean noteOrder(Message message) {
+    if (message instanceof Control.AcceptLoss order
+        && order.gate() != null
+        && order.gate().role() == WriteGate.Role.CLOSED) {
+      openAfterLoss();
+    }
+    return true;
+  }
+
+  /** From now on it does not take the step that a loss ends with. */
+  public void leaveClosed() {
+    opensAfterLoss = false;
+  }
+
+  /** Runs {@code standby open}, which waits until every partition is served. */
+  void openAfterLoss() {
+    if (opensAfterLoss && openings++ == 0) {
+      loop.execute(this::open);
+    }
+  }
+
+  private void open() {
+    cluster.history().note("operator: standby open");
+    int asked = openings;
+    SimLoop own = cluster.world().newLoop();
+    String host = HOST + "-opening";
+    Network links = cluster.network().attach(own, host);
+    var maps = new MapFollower(own, links, cluster.seeds());
+    var first = new CompletableFuture<ClusterMap>();
+    maps.subscribe(first::complete);
+    var _ =
+        first
+            .thenComposeAsync(_ -> Roles.open(new Site(own, links, maps, POLL)), own::execute)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  own.kill();
+                  cluster.network().reset(host);
+                  openings -= failure == null ? asked : 0;
+                  if (openings > 0) {
+                    open();
+                  }
+                },
+                loop::execute);
+  }
+
+  public boolean isOpening() {
+    return openings > 0;
   }
 
   /** Drains a node if it answers, and gives up on it if not. */
@@ -71,7 +134,16 @@ public final class Operator {
    */
   private CompletableFuture<ClusterMap> doAsTold(SimNode node, String name, Throwable failure) {
     String told = AdminClient.reason(failure);
-    if (cluster.mayHaveForgotten()
+    if (!node.isDestroyed() && namesOnlyTheDestroyed(told)) {
+      cluster.history().note("operator: switches off " + node);
+      node.destroy();
+    }
+    if (told.contains("--force") && node.isDestroyed()) {
+      cluster.history().note("operator: adds --force");
+      return admin().remove(List.of(name), true);
+    } else if (told.contains("--force")) {
+      return CompletableFuture.failedFuture(failure);
+    } else if (cluster.mayHaveForgotten()
         && told.contains("add one first")
         && cluster.members().stream().allMatch(SimNode::hasStarted)) {
       cluster.history().note("operator: starts " + cluster.addNode());
@@ -90,6 +162,14 @@ public final class Operator {
       return admin().remove(Stream.concat(Stream.of(name), gone).distinct().toList());
     }
     return CompletableFuture.failedFuture(failure);
+  }
+
+  /** Then none can be started, which leaves the other advice: to switch the node off and force. */
+  private boolean namesOnlyTheDestroyed(String told) {
+    Matcher silent = ALSO_SILENT.matcher(told);
+    return silent.find()
+        && Stream.of(silent.group(1).split(", "))
+            .allMatch(name -> cluster.named(name).filter(SimNode::isDestroyed).isPresent());
   }
 
   /** Repeats the removals that the map has forgotten, or that only began a drain of a dead node. */
@@ -182,7 +262,12 @@ public final class Operator {
    * costs no copy even if the node happens to be down.
    */
   public void suggestDrain(SimNode node, SimNode through) {
-    Message request = new Control.Remove(new TreeSet<>(Set.of(node.id())), false, false);
+    suggestRemoval(node, through, false);
+  }
+
+  /** Sends one request, without the command's checks. */
+  public void suggestRemoval(SimNode node, SimNode through, boolean giveUp) {
+    Message request = new Control.Remove(new TreeSet<>(Set.of(node.id())), giveUp, false);
     Link link =
         network.connect(
             through.control(),

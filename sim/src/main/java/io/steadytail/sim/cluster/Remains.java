@@ -85,6 +85,7 @@ final class Remains {
       }
     }
     running.forEach(node -> DiskAudit.openProposals(cluster, node).forEach(this::spareIfEndedBy));
+    cluster.intents().openItems(partition, running).forEach(this::spareIfEndedBy);
     cluster.coverage().count("accept-loss: values that must stay", kept.size());
     cluster.coverage().count("accept-loss: deleted keys that must not return", dropped.size());
   }

@@ -8,6 +8,7 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
 import io.steadytail.client.Operations.Watched;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
@@ -47,7 +48,7 @@ public final class SimClient {
   private final Set<Operation> awaitedWrites = new LinkedHashSet<>();
   private int unanswered;
 
-  SimClient(String name, SimCluster cluster, CoordinatorSettings settings) {
+  SimClient(String name, SimCluster cluster, CoordinatorSettings settings, boolean knowsChains) {
     this.name = name;
     this.cluster = cluster;
     history = cluster.history();
@@ -55,7 +56,11 @@ public final class SimClient {
     Network network = cluster.network().attach(loop, name);
     maps = new MapFollower(loop, network, cluster.seeds());
     coordinator =
-        new Coordinator(loop, network, maps, settings.withInterpreter(SimScripts.INTERPRETER));
+        new Coordinator(
+            loop,
+            network,
+            knowsChains ? maps : new MapsBeforeChains(maps),
+            settings.withInterpreter(SimScripts.INTERPRETER));
   }
 
   public String name() {
@@ -106,6 +111,36 @@ public final class SimClient {
     return read;
   }
 
+  /** A read of a collection that a replica may answer from its pages. */
+  public Operation query(
+      String key, ValueType type, List<Command> commands, Duration timeout, Runnable then) {
+    Operation read = history.begin(name, Kind.GET, key, null);
+    List<Command> sent = new ArrayList<>(commands);
+    sent.addFirst(Listings.commandFor(type));
+    Consumer<@Nullable Found> success =
+        found -> {
+          if (found == null || found.type() != ValueType.REPLY) {
+            endRead(read, found, true);
+            return;
+          }
+          cluster.coverage().count("client: reads answered from pages");
+          List<Answer> answers = Commands.lookAt(sent, found.content());
+          Content held = Listings.foundBy(type, answers.getFirst());
+          checkedResult(key, sent, held, answers);
+          var whole =
+              new Found(
+                  held.value(),
+                  held.valueBytes(),
+                  held.expiresAtMillis(),
+                  found.ttlMillis(),
+                  held.type());
+          endRead(read, whole, true);
+        };
+    Outcome<@Nullable Found> outcome = this.<@Nullable Found>recording(read, success, then);
+    loop.execute(() -> coordinator.query(Values.encode(key), sent, deadline(timeout), outcome));
+    return read;
+  }
+
   /** A read that begins a watch. {@code then} is given that, or null after a failure. */
   public Operation watch(String key, Duration timeout, Consumer<@Nullable Watching> then) {
     Operation read = history.begin(name, Kind.GET, key, null);
@@ -125,7 +160,7 @@ public final class SimClient {
   /** A watch, and the read that began it. */
   public record Watching(Operation read, Watch watch) {}
 
-  private void endRead(Operation read, @Nullable Found found, boolean withValue) {
+  void endRead(Operation read, @Nullable Found found, boolean withValue) {
     saw(read, found == null ? Content.ABSENT : found.content(), 0);
     if (found != null && found.ttlMillis() >= 0) {
       cluster.expiries.wasTold(read, found.expiresAtMillis() - found.ttlMillis());
@@ -172,32 +207,30 @@ public final class SimClient {
       List<Command> commands,
       Duration timeout,
       Runnable then) {
-    return send(key, watching, commands, false, timeout, then);
+    return send(key, watching, null, commands, false, timeout, then);
+  }
+
+  /** A change of a collection, which learns what it found by {@link Listings}. */
+  public Operation changeListed(
+      String key, ValueType type, List<Command> commands, Duration timeout, Runnable then) {
+    return send(key, null, type, commands, false, timeout, then);
   }
 
   /** A conditional write whose commands are run by a script. */
   public Operation script(String key, List<Command> commands, Duration timeout, Runnable then) {
     cluster.coverage().count("client: scripts");
-    return send(key, null, commands, true, timeout, then);
+    return send(key, null, null, commands, true, timeout, then);
   }
 
   private Operation send(
       String key,
       @Nullable Watching watching,
+      @Nullable ValueType listed,
       List<Command> commands,
       boolean asScript,
       Duration timeout,
       Runnable then) {
-    Operation change = history.beginChange(name, key, commands);
-    cluster.values.compute(key);
-    for (Command command : commands) {
-      change.remark(() -> cluster.values.describe(key, command));
-      if (command instanceof Command.Put put) {
-        cluster.expiries.track(change, put.life());
-      } else if (command instanceof Command.Expire expire) {
-        cluster.expiries.track(change, expire.life());
-      }
-    }
+    Operation change = beginChange(key, commands);
     // The checker needs the value that the commands found, which few of them return.
     List<Command> sent = new ArrayList<>(commands);
     if (watching != null) {
@@ -205,18 +238,11 @@ public final class SimClient {
       change.remark("if unchanged");
     }
     if (watching != null || Commands.readValue(commands)) {
-      sent.addFirst(new Command.Look(true));
+      sent.addFirst(listed == null ? new Command.Look(true) : Listings.commandFor(listed));
     }
     Consumer<List<Answer>> success =
         answers -> {
-          saw(change, answers.getFirst().before(), answers.getFirst().nowMillis());
-          remember(key, checkedResult(key, sent, answers));
-          change.endLivesAsAnswered(
-              answers.subList(sent.size() - commands.size(), sent.size()),
-              cluster.world().wallMillis());
-          boolean done = answers.stream().anyMatch(Answer::isDone);
-          cluster.coverage().count("client: conditional writes " + (done ? "done" : "skipped"));
-          history.end(change, Result.OK);
+          endChange(change, sent, commands.size(), listed, answers);
           if (watching != null) {
             cluster
                 .coverage()
@@ -227,12 +253,53 @@ public final class SimClient {
     Outcome<List<Answer>> recorded = recording(change, success, then);
     List<Command> request = asScript ? List.of(SimScripts.of(sent)) : sent;
     Outcome<List<Answer>> outcome = asScript ? SimScripts.unpacking(recorded) : recorded;
-    loop.execute(() -> coordinator.change(Values.encode(key), request, deadline(timeout), outcome));
+    submit(key, request, timeout, outcome);
     return change;
   }
 
+  public SimTransaction transaction() {
+    return new SimTransaction(this, cluster);
+  }
+
+  void submit(String key, List<Command> request, Duration timeout, Outcome<List<Answer>> outcome) {
+    loop.execute(() -> coordinator.change(Values.encode(key), request, deadline(timeout), outcome));
+  }
+
+  Operation beginChange(String key, List<Command> commands) {
+    Operation change = history.beginChange(name, key, commands);
+    cluster.values.compute(key);
+    for (Command command : commands) {
+      change.remark(() -> cluster.values.describe(key, command));
+      if (command instanceof Command.Put put) {
+        cluster.expiries.track(change, put.life());
+      } else if (command instanceof Command.Expire expire) {
+        cluster.expiries.track(change, expire.life());
+      }
+    }
+    return change;
+  }
+
+  /** The last {@code own} of those that were sent are the operation's. */
+  void endChange(
+      Operation change,
+      List<Command> sent,
+      int own,
+      @Nullable ValueType listed,
+      List<Answer> answers) {
+    Answer first = answers.getFirst();
+    Content found = listed == null ? first.before() : Listings.foundBy(listed, first);
+    saw(change, found, first.nowMillis());
+    remember(change.key(), checkedResult(change.key(), sent, found, answers));
+    change.endLivesAsAnswered(
+        answers.subList(sent.size() - own, sent.size()), cluster.world().wallMillis());
+    boolean done = answers.stream().anyMatch(Answer::isDone);
+    cluster.coverage().count("client: conditional writes " + (done ? "done" : "skipped"));
+    history.end(change, Result.OK);
+  }
+
   /** The history keeps only what a request found, so its answers must follow from that. */
-  private static Content checkedResult(String key, List<Command> commands, List<Answer> answers) {
+  private static Content checkedResult(
+      String key, List<Command> commands, Content found, List<Answer> answers) {
     Answer first = answers.getFirst();
     if (first.status() == Answer.Status.FAILED) {
       throw new Violation(key, "a command on " + key + " met a bug");
@@ -240,7 +307,7 @@ public final class SimClient {
     // The coordinator ends a life at once if the clocks in its read had passed its time.
     for (List<Command> ran : List.of(commands, commands.stream().map(SimClient::ended).toList())) {
       Commands.Applied expected =
-          Commands.apply(ran, first.before(), first.nowMillis(), _ -> !isAborted(answers));
+          Commands.apply(ran, found, first.nowMillis(), _ -> !isAborted(answers));
       if (Arrays.equals(Answers.encode(ran, expected.answers()), Answers.encode(ran, answers))) {
         return expected.result();
       }
@@ -350,16 +417,21 @@ public final class SimClient {
 
   private <T extends @Nullable Object> Outcome<T> recording(
       Operation operation, Consumer<T> success, Runnable then) {
+    return recording(List.of(operation), success, then);
+  }
+
+  /** For the operations of one request. */
+  <T extends @Nullable Object> Outcome<T> recording(
+      List<Operation> operations, Consumer<T> success, Runnable then) {
     unanswered++;
-    if (operation.isWrite()) {
-      awaitedWrites.add(operation);
-    }
+    List<Operation> writes = operations.stream().filter(Operation::isWrite).toList();
+    awaitedWrites.addAll(writes);
     return new Outcome<T>() {
       private boolean answered;
 
       @Override
       public boolean isAwaited() {
-        return awaitedWrites.contains(operation);
+        return awaitedWrites.containsAll(writes);
       }
 
       @Override
@@ -374,12 +446,13 @@ public final class SimClient {
       @Override
       public void failed(Failure failure, String reason) {
         if (failure == Failure.FORBIDDEN) {
-          throw new Violation("forbidden although it had the right: " + operation);
+          throw new Violation("forbidden although it had the right: " + operations);
         }
+        Result result = failure == Failure.REFUSED ? Result.REFUSED : Result.UNCERTAIN;
         if (isHeard()) {
-          history.end(operation, failure == Failure.REFUSED ? Result.REFUSED : Result.UNCERTAIN);
+          operations.forEach(operation -> history.end(operation, result));
         }
-        operation.remark(reason);
+        operations.forEach(operation -> operation.remark(reason));
         unanswered--;
         then.run();
       }
@@ -388,7 +461,7 @@ public final class SimClient {
       private boolean isHeard() {
         boolean repeated = answered;
         answered = true;
-        return awaitedWrites.remove(operation) || !operation.isWrite() || repeated;
+        return awaitedWrites.removeAll(writes) || writes.isEmpty() || repeated;
       }
     };
   }

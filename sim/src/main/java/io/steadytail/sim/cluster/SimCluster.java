@@ -47,6 +47,7 @@ public final class SimCluster {
   private final Operator operator;
   private final Coverage coverage = new Coverage();
   private final Wiretap wiretap = new Wiretap(coverage);
+  private final Intents intents = new Intents(this);
   private final MissingDisks missingDisks = new MissingDisks(this);
   private final Releases releases = new Releases(this);
   private final List<SimNode> nodes = new ArrayList<>();
@@ -55,6 +56,12 @@ public final class SimCluster {
   private @Nullable ClusterMap newest;
   private boolean mayFork;
   private int zones = 1;
+
+  /** Whether nodes know where a crash left their logs. Otherwise each restart is a reboot. */
+  boolean keepsEndMarks;
+
+  /** Whether the nodes have {@code snapshots = never}. */
+  boolean hasNoSnapshots;
 
   public SimCluster(long seed, Blueprint blueprint) {
     this(new SimWorld(seed), blueprint);
@@ -69,6 +76,7 @@ public final class SimCluster {
     expiries = new Expiries(world, clocks);
     operator = new Operator(this);
     network.addFilter(wiretap);
+    network.addFilter(intents);
     network.addFilter(mishaps);
     network.addFilter(new RivalRebuilds(this::allowForks));
     if (blueprint.throughCodecs()) {
@@ -104,7 +112,12 @@ public final class SimCluster {
   }
 
   public SimClient newClient(CoordinatorSettings settings) {
-    clients.add(new SimClient("client" + (clients.size() + 1), this, settings));
+    return newClient(settings, true);
+  }
+
+  /** One that knows no chains reads before most changes, as release 0.5.0 does. */
+  public SimClient newClient(CoordinatorSettings settings, boolean knowsChains) {
+    clients.add(new SimClient("client" + (clients.size() + 1), this, settings, knowsChains));
     return clients.getLast();
   }
 
@@ -138,6 +151,10 @@ public final class SimCluster {
         Generation.of(map().version()) - Generation.of(maps.firstKey()));
     coverage.count("run: events", world.eventsRun());
     coverage.count("run: virtual milliseconds", world.nowNanos() / 1_000_000);
+  }
+
+  Intents intents() {
+    return intents;
   }
 
   public Releases releases() {
@@ -197,6 +214,14 @@ public final class SimCluster {
 
   public Blueprint blueprint() {
     return blueprint;
+  }
+
+  public void keepEndMarks() {
+    keepsEndMarks = true;
+  }
+
+  public void ruleOutSnapshots() {
+    hasNoSnapshots = true;
   }
 
   public SimWorld world() {

@@ -10,6 +10,7 @@ import io.steadytail.core.Invariant;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.LsmStore;
 import io.steadytail.engine.Store;
+import io.steadytail.engine.log.HighWater;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
@@ -47,6 +48,9 @@ public final class SimNode {
   private final String zone;
   private List<SimDisk> disks;
   private final List<SimLoop> loops = new ArrayList<>();
+
+  /** By disk, while it runs. */
+  private final List<HighWater> logs = new ArrayList<>();
 
   /** Those of an earlier process, which has been replaced but not killed. */
   private final List<SimLoop> twinLoops = new ArrayList<>();
@@ -98,6 +102,7 @@ public final class SimNode {
   /** An operator says, before the next start, that copied files lack nothing. */
   public void vouchForFiles() {
     files = Provenance.FORCED;
+    cluster.operator().openAfterLoss();
   }
 
   /** Does nothing if it runs already, or is destroyed. */
@@ -119,7 +124,9 @@ public final class SimNode {
       loop.setClockErrorMillis(clockErrorMillis);
       Endpoint endpoint = new Endpoint(name, PORT, Endpoint.CONTROL + loops.size());
       loops.add(loop);
-      lanes.add(new Lane(loop, cluster.network().attach(loop, endpoint), disk.mount(loop)));
+      HighWater log = EndMark.take(disk);
+      logs.add(log);
+      lanes.add(new Lane(loop, cluster.network().attach(loop, endpoint), disk.mount(loop), log));
     }
     Blueprint plan = cluster.blueprint();
     NodeSettings settings =
@@ -137,7 +144,8 @@ public final class SimNode {
             plan.cluster().withLease(leaseTerms(plan.replica())));
     node = new Node(settings, lanes.getFirst(), lanes.subList(1, lanes.size()), new Supervisor());
     node.maps(0).subscribe(cluster::observe);
-    node.noteProvenance(files);
+    node.noteProvenance(
+        files == Provenance.OWN && cluster.hasNoSnapshots ? Provenance.CURRENT : files);
     node.start();
   }
 
@@ -174,7 +182,11 @@ public final class SimNode {
 
   /** Like {@code kill -9}: the page cache survives, and peers see their connections end. */
   public void crash() {
+    List<HighWater> ended = cluster.keepsEndMarks ? List.copyOf(logs) : List.of();
     halt();
+    for (int i = 0; i < ended.size(); i++) {
+      EndMark.leave(disks.get(i), ended.get(i));
+    }
     cluster.network().reset(name);
   }
 
@@ -332,6 +344,10 @@ public final class SimNode {
     return starts;
   }
 
+  boolean isDestroyed() {
+    return destroyed;
+  }
+
   /** Whether it is destroyed, or the map has removed it. */
   public boolean isRetired() {
     return destroyed || (id != Member.NONE && cluster.map().isRemoved(id));
@@ -445,6 +461,7 @@ public final class SimNode {
     started = false;
     stopping = false;
     loops.clear();
+    logs.clear();
   }
 
   private IntStream shards() {

@@ -17,9 +17,12 @@ import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
+import io.steadytail.protocol.change.Keyspace;
+import io.steadytail.protocol.change.Sequence;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -74,13 +77,37 @@ public enum SimScripts implements Interpreter {
     RandomGenerator random = loop.random();
     long nanos = random.nextLong(random.nextInt(20) == 0 ? SLOW_NANOS : USUAL_NANOS);
     Applied outcome =
-        nanos > FAILING_NANOS
-            ? job.refused("its worker has ended")
-            : job.apply((script, before, now) -> run(script, before, now, random.nextInt(2)));
+        nanos > FAILING_NANOS ? job.refused("its worker has ended") : job.apply(scripts(random));
     loop.schedule(nanos, () -> then.accept(outcome));
   }
 
-  private static Answer run(Script script, Content before, long nowMillis, int whim) {
+  private static Sequence.Scripts scripts(RandomGenerator random) {
+    return new Sequence.Scripts() {
+      @Override
+      public Answer run(Script script, Content before, long nowMillis) {
+        Function<List<Command>, Applied> apply = all -> Commands.apply(all, before, nowMillis);
+        return SimScripts.run(script, before, nowMillis, random.nextInt(2), apply);
+      }
+
+      @Override
+      public Answer run(Script script, Keyspace keys) {
+        var own = new Command.On(keys.named());
+        Function<List<Command>, Applied> apply =
+            all -> {
+              List<Answer> answers = all.stream().map(keys::run).toList();
+              return new Applied(answers, keys.run(own).after());
+            };
+        return SimScripts.run(script, keys.first(), keys.nowMillis(), random.nextInt(2), apply);
+      }
+    };
+  }
+
+  private static Answer run(
+      Script script,
+      Content before,
+      long nowMillis,
+      int whim,
+      Function<List<Command>, Applied> apply) {
     List<Command> commands =
         ChangeWire.readCommands(Unpooled.wrappedBuffer(script.call())).stream()
             .map(command -> Commands.asOf(script.passedMillis(), command))
@@ -91,7 +118,7 @@ public enum SimScripts implements Interpreter {
         return Answer.refusal(reason, before, nowMillis);
       }
     }
-    Applied applied = Commands.apply(commands, before, nowMillis);
+    Applied applied = apply.apply(commands);
     ByteBuf reply = Unpooled.buffer().writeByte(whim);
     reply.writeBytes(Answers.encode(commands, applied.answers()));
     if (reply.readableBytes() > script.replyBytes()) {

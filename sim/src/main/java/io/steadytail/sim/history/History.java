@@ -34,6 +34,7 @@ public final class History {
   private final Set<String> observers = new HashSet<>();
   private final List<Scan> scans = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
+  private int groups;
 
   public History(SimWorld world) {
     this.world = world;
@@ -65,6 +66,24 @@ public final class History {
       operations.sort(Comparator.comparingLong(Operation::startNanos)); // As the checkers need.
     }
     return read;
+  }
+
+  /** Declares that operations on different keys take effect at one moment, or not at all. */
+  public void declareTransaction(List<Operation> parts) {
+    group(parts, false);
+  }
+
+  /** Declares that these {@link #observe observed} keys hold no half of a transaction. */
+  public void declareCut(List<Operation> reads) {
+    group(reads, true);
+  }
+
+  private void group(List<Operation> parts, boolean isCut) {
+    Operation.Group group = new Operation.Group(++groups, isCut);
+    for (Operation part : parts) {
+      part.group = group;
+      part.remark((isCut ? "cut " : "transaction ") + group.number());
+    }
   }
 
   /** Whether a client's operation on the key has succeeded since then. */
@@ -154,44 +173,66 @@ public final class History {
 
   /** Throws a {@link Violation} unless the record keeps every promise. */
   public void check() {
-    byKey.forEach(History::check);
+    check(byKey);
     scans.forEach(scan -> scan.check(byKey));
   }
 
-  private static void check(String key, List<Operation> operations) {
-    if (operations.stream().anyMatch(o -> o.kind == Kind.CHANGE)) {
-      MixedOrder.check(key, operations);
-    } else {
-      Linearizability.check(key, operations);
-    }
+  private static void check(Map<String, List<Operation>> keys) {
+    List<List<Operation>> mixed = new ArrayList<>();
+    keys.forEach(
+        (key, operations) -> {
+          if (operations.stream().anyMatch(o -> o.kind == Kind.CHANGE || o.group != null)) {
+            mixed.add(operations);
+          } else {
+            Linearizability.check(key, operations);
+          }
+        });
+    MixedOrder.check(mixed);
   }
 
+  /** What a read might find under one key. The value is its name, or null if it is absent. */
+  public record Sight(String key, @Nullable String value, Content found) {}
+
   /**
-   * Whether a read at that time could have found this, by what clients had been told until then. No
-   * write may have been under way.
+   * Whether one read at that time could have found all of these, by what clients had been told
+   * until then. No write may have been under way.
    */
-  public boolean couldHaveRead(String key, long nanos, @Nullable String value, Content found) {
-    Operation read = new Operation("nobody", Kind.GET, key, value, nanos + 1);
-    read.result = Result.OK;
-    read.endNanos = read.startNanos;
-    read.found = found;
-    Stream<Operation> known =
-        byKey.getOrDefault(key, List.of()).stream()
-            .filter(o -> (o.isWrite() ? o.startNanos : o.endNanos) <= nanos);
+  public boolean couldHaveRead(long nanos, List<Sight> sights) {
+    Operation.Group atOnce = sights.size() > 1 ? new Operation.Group(0, false) : null;
+    Map<String, List<Operation>> withTheRead = new TreeMap<>();
+    for (Sight sight : sights) {
+      Operation read = new Operation("nobody", Kind.GET, sight.key, sight.value, nanos + 1);
+      read.result = Result.OK;
+      read.endNanos = read.startNanos;
+      read.found = sight.found;
+      read.group = atOnce;
+      Stream<Operation> known =
+          byKey.getOrDefault(sight.key, List.of()).stream()
+              .filter(o -> (o.isWrite() ? o.startNanos : o.endNanos) <= nanos);
+      withTheRead.put(sight.key, Stream.concat(known, Stream.of(read)).toList());
+    }
     try {
-      check(key, Stream.concat(known, Stream.of(read)).toList());
+      check(withTheRead);
       return true;
     } catch (Violation _) {
       return false;
     }
   }
 
-  /** The notes and one key's operations in order, or those of all keys if the key is empty. */
+  public boolean isInATransaction(String key) {
+    return byKey.getOrDefault(key, List.of()).stream().anyMatch(o -> o.group != null);
+  }
+
+  /** The notes, and the operations of a key and those with its tag, or of all if it is empty. */
   public String print(String key) {
     return lines.stream()
-        .filter(line -> key.isEmpty() || line.key.isEmpty() || line.key.equals(key))
+        .filter(line -> key.isEmpty() || line.key.isEmpty() || tagOf(line.key).equals(tagOf(key)))
         .map(line -> String.format("%12s  %s%n", time(line.nanos), line.text))
         .collect(Collectors.joining());
+  }
+
+  private static String tagOf(String key) {
+    return key.contains("}") ? key.substring(0, key.indexOf('}')) : key;
   }
 
   static String time(long nanos) {

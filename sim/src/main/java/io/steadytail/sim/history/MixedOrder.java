@@ -7,35 +7,25 @@ import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.sim.history.Operation.Group;
 import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimWorld;
-import java.util.ArrayDeque;
+import io.steadytail.testkit.order.Action;
+import io.steadytail.testkit.order.Serializability;
+import io.steadytail.testkit.order.Transaction;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The check of a key that has conditional writes. It searches for an order of all its operations
- * that respects real time, and in which each found what it says. Each takes effect at most once.
- *
- * <p>A write of unknown outcome may take effect after its start and before any write that {@link
- * Operation#overrules} it, or never. So it is placed only right before an operation that can't be
- * explained without it. So is an expiry.
- *
- * <p>Many sets of such writes lead to one state, and nearly always any will do. So a first search
- * follows only one way to each state, and each search that fails is followed by a wider one.
+ * The check of keys that have conditional writes, transactions or cuts. It says what an operation
+ * on one key finds and leaves, and {@link Serializability} searches for an order.
  */
 final class MixedOrder {
-  private static final int MOST_STATES = 2_000_000;
-
   /** The expiry of a write that gave a duration, until some operation has seen it. */
   private static final long UNKNOWN = Long.MAX_VALUE;
 
@@ -53,60 +43,56 @@ final class MixedOrder {
     }
   }
 
-  /** A state, and the writes of unknown outcome that it took to get there. */
-  private record Reached(State state, BitSet spent) {}
-
-  private record Position(BitSet done, State state) {}
-
-  private final String key;
-  private final List<Operation> steps = new ArrayList<>();
-  private final List<Operation> uncertain = new ArrayList<>();
-
-  /** For each uncertain write, the steps that it must precede. */
-  private final List<BitSet> overruledBy = new ArrayList<>();
-
   private final TreeSet<String> seenValues = new TreeSet<>();
-  private final Map<Position, List<BitSet>> tried = new HashMap<>();
-  private final int width;
-  private boolean narrowed;
-  private int states;
-  private int mostPlaced = -1;
-  private @Nullable Operation stuckOn;
 
-  /** Takes the operations in the order of their starts. */
-  static void check(String key, List<Operation> operations) {
-    for (int width = 1; ; width *= 4) {
-      MixedOrder search = new MixedOrder(key, operations, width);
-      if (search.extend(new BitSet(), new Reached(State.ABSENT, new BitSet()))) {
-        return;
-      } else if (!search.narrowed) {
-        throw new Violation(key, "not linearizable: no order gets past " + search.stuckOn);
+  /** Takes the operations of each key. */
+  static void check(Collection<List<Operation>> keys) {
+    Serializability<State> search = new Serializability<>(State.ABSENT, State::mayExpireAtNanos);
+    Map<Group, List<Part>> groups = new LinkedHashMap<>();
+    for (List<Operation> operations : keys) {
+      MixedOrder key = new MixedOrder(operations);
+      for (Operation operation : operations) {
+        Part part = key.new Part(operation);
+        if (operation.group != null) {
+          groups.computeIfAbsent(operation.group, _ -> new ArrayList<>()).add(part);
+        } else if (part.counts()) {
+          search.add(part);
+        }
       }
+    }
+    groups.forEach((group, parts) -> add(group, parts, search));
+    for (Serializability.DeadEnd<State> end : search.deadEnds()) {
+      boolean alone = end.keys().size() == 1;
+      throw new Violation(
+          alone || end.action().keys().getFirst().contains("}")
+              ? end.action().keys().getFirst()
+              : "",
+          (alone ? "not linearizable" : "not serializable")
+              + (end.gaveUp() ? ", as far as searched" : "")
+              + ": no order gets past "
+              + end.action());
     }
   }
 
-  private MixedOrder(String key, List<Operation> operations, int width) {
-    this.width = width;
-    this.key = key;
-    for (Operation operation : operations) {
-      if (operation.result == Result.OK) {
-        steps.add(operation);
-      } else if (operation.mayHaveWritten()) {
-        uncertain.add(operation);
+  private static void add(Group group, List<Part> parts, Serializability<State> search) {
+    List<Part> counting = parts.stream().filter(Part::counts).toList();
+    if (parts.stream().anyMatch(part -> part.operation.result == Result.REFUSED)) {
+      if (parts.stream().anyMatch(Part::succeeded)) {
+        throw new Violation("only some parts were refused: " + parts);
       }
+    } else if (group.isCut()) {
+      search.addCut(parts);
+    } else if (!counting.isEmpty()) {
+      search.add(new Transaction<>(counting));
+    }
+  }
+
+  private MixedOrder(List<Operation> operations) {
+    for (Operation operation : operations) {
       noteSeen(operation.found == null ? null : operation.found.value());
       for (Command command : operation.commands) {
         noteSeen(command.expected());
       }
-    }
-    // Of writes that are alike, the one that is overruled soonest is of the least use later.
-    uncertain.sort(Comparator.comparingLong(Operation::endNanos));
-    for (Operation failed : uncertain) {
-      BitSet later = new BitSet();
-      for (int i = 0; i < steps.size(); i++) {
-        later.set(i, steps.get(i).overrules(failed));
-      }
-      overruledBy.add(later);
     }
   }
 
@@ -116,93 +102,62 @@ final class MixedOrder {
     }
   }
 
-  private boolean extend(BitSet done, Reached at) {
-    int first = done.nextClearBit(0);
-    if (first >= steps.size()) {
-      return true;
-    }
-    if (!isNew(tried.computeIfAbsent(new Position(done, at.state), _ -> new ArrayList<>()), at)) {
-      return false;
-    }
-    // Whatever comes next must have begun before the most urgent step ended.
-    Operation urgent = steps.get(first);
-    List<Integer> candidates = new ArrayList<>();
-    for (int i = first;
-        i < steps.size() && steps.get(i).startNanos <= urgent.endNanos;
-        i = done.nextClearBit(i + 1)) {
-      candidates.add(i);
-      urgent = steps.get(i).endNanos < urgent.endNanos ? steps.get(i) : urgent;
-    }
-    if (done.cardinality() > mostPlaced) {
-      mostPlaced = done.cardinality();
-      stuckOn = urgent;
-    }
-    for (int i : candidates) {
-      Operation next = steps.get(i);
-      if (fits(next, at.state) && after(next, at.state).equals(at.state) && !changes(next)) {
-        // Placing a read that fits can't spoil anything, so there is no choice to explore.
-        return extend(with(done, i), at);
-      }
-    }
-    candidates.sort(Comparator.comparingLong(i -> steps.get(i).endNanos));
-    return placeOne(done, candidates, at, urgent.endNanos);
-  }
+  private final class Part implements Action<State> {
+    private final Operation operation;
 
-  /** Tries the states that uncertain writes and expiry lead to, those that take fewest first. */
-  private boolean placeOne(BitSet done, List<Integer> candidates, Reached start, long byNanos) {
-    Map<State, List<BitSet>> visited = new HashMap<>();
-    Queue<Reached> queue = new ArrayDeque<>(List.of(start));
-    visited.put(start.state, new ArrayList<>(List.of(start.spent)));
-    for (Reached at = queue.poll(); at != null; at = queue.poll()) {
-      for (int i : candidates) {
-        Operation next = steps.get(i);
-        boolean worthTrying = at.equals(start) || next.found != null;
-        if (worthTrying
-            && fits(next, at.state)
-            && extend(with(done, i), new Reached(after(next, at.state), at.spent))) {
-          return true;
-        }
-      }
-      for (Reached further : silentSteps(done, at, byNanos)) {
-        if (isNew(visited.computeIfAbsent(further.state, _ -> new ArrayList<>()), further)) {
-          queue.add(further);
-        }
-      }
+    Part(Operation operation) {
+      this.operation = operation;
     }
-    return false;
-  }
 
-  private List<Reached> silentSteps(BitSet done, Reached at, long byNanos) {
-    List<Reached> next = new ArrayList<>();
-    if (at.state.mayExpireAtNanos <= byNanos) {
-      next.add(new Reached(State.ABSENT, at.spent));
+    boolean counts() {
+      return succeeded() || operation.mayHaveWritten();
     }
-    Set<List<Command>> alike = new HashSet<>();
-    for (int i = 0; i < uncertain.size(); i++) {
-      Operation write = uncertain.get(i);
-      if (write.startNanos <= byNanos
-          && !at.spent.get(i)
-          && !overruledBy.get(i).intersects(done)
-          && alike.add(write.commands)) {
-        next.add(new Reached(after(write, at.state), with(at.spent, i)));
-      }
-    }
-    return next;
-  }
 
-  /** A way that spends all that an earlier one did is no better. */
-  private boolean isNew(List<BitSet> earlier, Reached at) {
-    if (++states > MOST_STATES) {
-      throw new Violation(key, "not linearizable, as far as searched: no order past " + stuckOn);
+    @Override
+    public List<String> keys() {
+      return List.of(operation.key);
     }
-    for (BitSet spent : earlier) {
-      if (spent.stream().allMatch(at.spent::get)) {
-        return false;
-      }
+
+    @Override
+    public long start() {
+      return operation.startNanos;
     }
-    earlier.removeIf(spent -> at.spent.stream().allMatch(spent::get));
-    narrowed |= earlier.size() >= width;
-    return earlier.size() < width && earlier.add(at.spent);
+
+    @Override
+    public long end() {
+      return operation.endNanos;
+    }
+
+    @Override
+    public boolean succeeded() {
+      return operation.result == Result.OK;
+    }
+
+    @Override
+    public @Nullable List<State> run(List<State> found) {
+      State state = found.getFirst();
+      return !succeeded() || fits(operation, state) ? List.of(after(operation, state)) : null;
+    }
+
+    @Override
+    public boolean onlyLooked() {
+      return !changes(operation);
+    }
+
+    @Override
+    public boolean writes(String key, boolean changed) {
+      return !succeeded() || operation.settles();
+    }
+
+    @Override
+    public Object likeness() {
+      return List.of(operation.key, operation.commands);
+    }
+
+    @Override
+    public String toString() {
+      return operation.toString();
+    }
   }
 
   private static boolean fits(Operation operation, State state) {
@@ -269,11 +224,5 @@ final class MixedOrder {
   private boolean startsASeenValue(String value) {
     String next = seenValues.ceiling(value);
     return next != null && next.startsWith(value);
-  }
-
-  private static BitSet with(BitSet set, int index) {
-    BitSet more = (BitSet) set.clone();
-    more.set(index);
-    return more;
   }
 }

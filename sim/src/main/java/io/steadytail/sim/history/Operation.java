@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One request for one key, as its client saw it. Times are the world's. */
@@ -33,6 +34,9 @@ public final class Operation {
     UNCERTAIN
   }
 
+  /** Names a transaction or a cut, which has one operation for each of its keys. */
+  record Group(int number, boolean isCut) {}
+
   final String client;
   final Kind kind;
   final String key;
@@ -51,6 +55,8 @@ public final class Operation {
 
   /** What a read or a conditional write found, once it has succeeded. */
   @Nullable Content found;
+
+  @Nullable Group group;
 
   private boolean counted;
 
@@ -155,16 +161,27 @@ public final class Operation {
     return kind != Kind.GET && result != Result.REFUSED;
   }
 
-  /** Whether it succeeded, and gave the key a new content. */
-  boolean hasWritten() {
-    return kind != Kind.GET
-        && result == Result.OK
-        && (found == null || Commands.apply(commands, found, nowMillis).changes());
+  /**
+   * Whether it succeeded, and ran a write without an error, whether or not that changed anything.
+   */
+  boolean settles() {
+    if (kind == Kind.GET || result != Result.OK) {
+      return false;
+    } else if (found == null) {
+      return true;
+    }
+    List<Answer> answers = Commands.apply(commands, found, nowMillis).answers();
+    return IntStream.range(0, commands.size())
+        .anyMatch(
+            i ->
+                Commands.isWrite(commands.get(i))
+                    && !answers.get(i).hasFailed(commands.get(i))
+                    && answers.get(i).status() != Answer.Status.ABORTED);
   }
 
   /** Whether it is a write that the failed one must not take effect after. */
   boolean overrules(Operation failed) {
-    return failed.result == Result.UNCERTAIN && startNanos > failed.endNanos && hasWritten();
+    return failed.result == Result.UNCERTAIN && startNanos > failed.endNanos && settles();
   }
 
   /** The latest time at which it can take effect. */

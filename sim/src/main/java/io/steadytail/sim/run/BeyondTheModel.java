@@ -1,7 +1,12 @@
 package io.steadytail.sim.run;
 
+import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.Expiry;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk;
+import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -12,6 +17,8 @@ import java.util.function.BooleanSupplier;
  * remains.
  */
 final class BeyondTheModel {
+  private static final String KEY = "escrow";
+
   private final Chaos chaos;
 
   private BeyondTheModel(Chaos chaos) {
@@ -22,6 +29,9 @@ final class BeyondTheModel {
     BeyondTheModel faults = new BeyondTheModel(chaos);
     chaos.includeBlow(faults::damageKeys);
     chaos.includeBlow(faults::leaveOutForSnapshot);
+    if (chaos.cluster.members().size() > 3) {
+      faults.returnForSnapshot(chaos.membersOf(KEY));
+    }
     // Late in the storm, so that there have been purges.
     chaos.after(
         chaos.dice.millis(1000, 2000), () -> chaos.cluster.members().forEach(faults::damageKeys));
@@ -55,15 +65,63 @@ final class BeyondTheModel {
                 writing,
                 () -> {
                   if (goOnAlone.getAsBoolean()) {
-                    chaos.note("snapshot beside a wiped disk", pair);
-                    pair.forEach(SimNode::crash);
-                    putBack.run();
-                    chaos.cluster.missingDisks().takeFrom(pair.getLast());
-                    pair.forEach(node -> chaos.undoLater(node::start));
+                    restoreBesideAWipedDisk(pair, putBack);
                   }
                 });
           }
         });
+  }
+
+  /**
+   * A member stops in order, and is taken back while a survivor is cut off from its peers. That
+   * opens a term which the survivor never hears of. Then one disk of that term is wiped, and the
+   * other is put back to a snapshot from before it.
+   */
+  private void returnForSnapshot(List<SimNode> members) {
+    SimNode third = members.get(0);
+    SimNode cutOff = members.get(1);
+    List<SimNode> pair =
+        chaos.dice.oneIn(2) ? List.of(third, members.get(2)) : List.of(members.get(2), third);
+    SimNetwork.Filter apart =
+        (from, to, message, _) ->
+            !(message instanceof PeerMessage)
+                || !(from.host().equals(cutOff.name()) || to.host().equals(cutOff.name()));
+    SimClient client = chaos.cluster.newClient(CoordinatorSettings.defaults());
+    chaos.note("orderly stop, and a return without a survivor", third + " without " + cutOff);
+    third.stop();
+    chaos.undoAtEnd(third::start);
+    chaos.when(
+        () -> !third.isRunning(),
+        () -> {
+          Runnable putBack = takeSnapshot(pair.getFirst());
+          chaos.cluster.network().addFilter(apart);
+          chaos.undoAtEnd(() -> chaos.cluster.network().removeFilter(apart));
+          Runnable lose =
+              () -> {
+                if (pair.stream().allMatch(SimNode::isWhole)) {
+                  restoreBesideAWipedDisk(pair, putBack);
+                }
+                chaos.cluster.network().removeFilter(apart);
+              };
+          third.start();
+          chaos.when(
+              third::isWhole,
+              () ->
+                  client.put(
+                      KEY,
+                      20,
+                      Expiry.NEVER,
+                      Duration.ofMillis(300),
+                      () -> chaos.after(Duration.ZERO, lose)));
+        });
+  }
+
+  private void restoreBesideAWipedDisk(List<SimNode> pair, Runnable putBackFirst) {
+    chaos.note("snapshot beside a wiped disk", pair);
+    pair.forEach(SimNode::crash);
+    putBackFirst.run();
+    chaos.cluster.missingDisks().takeFrom(pair.getLast());
+    pair.forEach(node -> chaos.undoLater(node::start));
   }
 
   private static Runnable takeSnapshot(SimNode node) {

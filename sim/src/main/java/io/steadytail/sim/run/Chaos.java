@@ -1,12 +1,16 @@
 package io.steadytail.sim.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +20,8 @@ import java.util.function.Consumer;
  * too much of the time to get into trouble.
  */
 final class Chaos {
+  private static final Duration POLL = Duration.ofMillis(10);
+
   final SimCluster cluster;
   final Dice dice;
 
@@ -66,6 +72,18 @@ final class Chaos {
     return dice.pick(cluster.members());
   }
 
+  /** The nodes that hold a key, in a random order. */
+  List<SimNode> membersOf(String key) {
+    var map = cluster.map();
+    List<SimNode> members = new ArrayList<>();
+    map.placements()
+        .get(map.partitionOf(key.getBytes(UTF_8)))
+        .members()
+        .forEach(id -> members.add(cluster.withId(id)));
+    Collections.shuffle(members, dice.random());
+    return members;
+  }
+
   void start() {
     double longestGapMillis = dice.pick(List.of(150, 400, 1000));
     if (!faults.isEmpty()) {
@@ -94,6 +112,15 @@ final class Chaos {
                 task.run();
               }
             });
+  }
+
+  /** Runs a task once the condition holds, unless the storm has ended. */
+  void when(BooleanSupplier condition, Runnable task) {
+    after(POLL, condition.getAsBoolean() ? task : () -> when(condition, task));
+  }
+
+  void undoAtEnd(Runnable undo) {
+    undoAfter(Duration.ofDays(1), undo);
   }
 
   void undoLater(Runnable undo) {

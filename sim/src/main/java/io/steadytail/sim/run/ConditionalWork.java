@@ -1,6 +1,7 @@
 package io.steadytail.sim.run;
 
 import io.steadytail.client.Expiry;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.Expire;
 import io.steadytail.protocol.change.Command.When;
@@ -30,7 +31,11 @@ final class ConditionalWork {
   private final IntSupplier valueBytes;
   private final List<Integer> kinds = new ArrayList<>(List.of(APPEND));
   private final TypedWork typed;
+  private final PagedWork paged;
   private final int typedOneIn;
+  private final TransactionWork transactions;
+  private final int taggedPercent;
+  private final int pagedOneIn;
   private final int hotKeys;
   private final int coldKeys;
   private final int plainOneIn;
@@ -48,6 +53,10 @@ final class ConditionalWork {
     this.valueBytes = valueBytes;
     typed = new TypedWork(dice, expiries, stopped);
     typedOneIn = dice.pick(List.of(2, 4, 20));
+    taggedPercent = dice.pick(List.of(0, 0, 30, 80));
+    paged = new PagedWork(dice, expiries);
+    transactions = new TransactionWork(dice, this::commands, stopped);
+    pagedOneIn = dice.pick(List.of(2, 4, 20));
     hotKeys = dice.between(1, 2);
     coldKeys = dice.pick(List.of(1, 4, 16));
     plainOneIn = dice.pick(List.of(2, 3, 6));
@@ -60,20 +69,30 @@ final class ConditionalWork {
   }
 
   String key() {
-    if (dice.oneIn(typedOneIn)) {
+    if (dice.between(1, 100) <= taggedPercent) {
+      return transactions.key();
+    } else if (dice.oneIn(typedOneIn)) {
       return typed.key();
+    } else if (dice.oneIn(pagedOneIn)) {
+      return paged.key();
     }
     return dice.oneIn(3) ? "seat" + dice.between(1, coldKeys) : "lock" + dice.between(1, hotKeys);
   }
 
-  boolean isPlain() {
-    return dice.oneIn(plainOneIn);
+  boolean isPlain(String key) {
+    return dice.oneIn(PagedWork.owns(key) ? 4 * plainOneIn : plainOneIn);
   }
 
   /** Sometimes several callers at once, so that they share a request and leave it early. */
   void change(SimClient client, String key, Duration timeout, Runnable then) {
     if (TypedWork.owns(key)) {
       typed.change(client, key, timeout, then);
+      return;
+    } else if (TransactionWork.owns(key) && !dice.oneIn(5)) {
+      transactions.act(client, key, timeout, then);
+      return;
+    } else if (PagedWork.owns(key)) {
+      paged.act(client, key, timeout, then);
       return;
     }
     if (dice.oneIn(20)) {
@@ -93,6 +112,10 @@ final class ConditionalWork {
 
   /** At most one of them sets an expiry, as the checker keeps one for each operation. */
   private List<Command> commands(SimClient client, String key) {
+    if (key.equals(TransactionWork.COLLECTION)) {
+      return List.of(
+          dice.oneIn(12) ? new Command.Delete(null, false) : paged.command(ValueType.SORTED_SET));
+    }
     Command command = command(dice.pick(kinds), client, key);
     return dice.oneIn(6) ? List.of(command(APPEND, client, key), command) : List.of(command);
   }

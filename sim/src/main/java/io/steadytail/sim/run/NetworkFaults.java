@@ -4,6 +4,7 @@ import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.ChainMessage;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
@@ -48,6 +49,10 @@ final class NetworkFaults {
           kind(Reply.Pending.class),
           kind(Request.Confirm.class),
           kind(Reply.Changed.class),
+          chain(ChainMessage.Offer.class),
+          chain(ChainMessage.Seconded.class),
+          chain(ChainMessage.Decided.class),
+          chain(ChainMessage.Holds.class),
           body(Body.Prepare.class),
           body(Body.Promise.class),
           body(Body.Accept.class),
@@ -107,7 +112,7 @@ final class NetworkFaults {
           return !caught;
         };
     network.addFilter(filter);
-    chaos.undoAfter(Duration.ofDays(1), () -> network.removeFilter(filter));
+    chaos.undoAtEnd(() -> network.removeFilter(filter));
   }
 
   private void storm() {
@@ -268,7 +273,7 @@ final class NetworkFaults {
           return !caught;
         };
     network.addFilter(filter);
-    chaos.undoAfter(Duration.ofDays(1), () -> network.removeFilter(filter));
+    chaos.undoAtEnd(() -> network.removeFilter(filter));
   }
 
   /** Strikes the node at one end of the next message of some kind, just after it is sent. */
@@ -306,6 +311,15 @@ final class NetworkFaults {
 
   private static Kind kind(Class<? extends Message> type) {
     return new Kind(type.getSimpleName(), type::isInstance);
+  }
+
+  private static Kind chain(Class<? extends ChainMessage> type) {
+    return new Kind(
+        type.getSimpleName(),
+        message ->
+            (message instanceof PeerMessage.ToChain call && type.isInstance(call.message()))
+                || (message instanceof PeerMessage.FromChain answer
+                    && type.isInstance(answer.message())));
   }
 
   private static Kind body(Class<? extends Body> type) {

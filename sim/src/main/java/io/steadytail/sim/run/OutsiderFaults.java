@@ -14,18 +14,13 @@ import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /**
  * Offers failed writes to a replica that is sealed out, and then has the pair lose them and go on.
  * That takes five faults in the right order, so chance all but never tries it.
  */
 final class OutsiderFaults {
-  private static final Duration POLL = Duration.ofMillis(10);
-
   private final Chaos chaos;
   private final Dice dice;
   private final SimCluster cluster;
@@ -55,14 +50,7 @@ final class OutsiderFaults {
   /** It needs conditional writes, which alone can rank below an earlier failed write. */
   static void offer(Chaos chaos, LossBudget losses) {
     if (losses.policy() == LossBudget.Policy.ONE_AT_A_TIME && chaos.dice.oneIn(6)) {
-      var map = chaos.cluster.map();
-      List<SimNode> members = new ArrayList<>();
-      map.placements()
-          .get(map.partitionOf(new byte[] {'o', 'u', 't'}))
-          .members()
-          .forEach(id -> members.add(chaos.cluster.withId(id)));
-      Collections.shuffle(members, chaos.dice.random());
-      new OutsiderFaults(chaos, losses, members).sealOut();
+      new OutsiderFaults(chaos, losses, chaos.membersOf("out")).sealOut();
     }
   }
 
@@ -70,8 +58,8 @@ final class OutsiderFaults {
     chaos.note("failed writes beside an outsider", outsider + " out, " + holder + " holds them");
     keys.forEach(key -> client.put(key, 20, Expiry.NEVER, Duration.ofSeconds(1), () -> {}));
     cluster.network().addFilter(filter);
-    chaos.undoAfter(Duration.ofDays(1), () -> cluster.network().removeFilter(filter));
-    when(() -> holder.isSealed() && partner.isSealed(), this::failWrites);
+    chaos.undoAtEnd(() -> cluster.network().removeFilter(filter));
+    chaos.when(() -> holder.isSealed() && partner.isSealed(), this::failWrites);
   }
 
   private void failWrites() {
@@ -97,7 +85,7 @@ final class OutsiderFaults {
     holder.disks().stream().skip(1).forEach(SimDisk::wipe);
     holder.start();
     chaos.undoAfter(dice.millis(500, 1500), outsider::start);
-    when(holder::isSealed, () -> keys.forEach(this::append));
+    chaos.when(holder::isSealed, () -> keys.forEach(this::append));
   }
 
   private void append(String key) {
@@ -119,9 +107,5 @@ final class OutsiderFaults {
           !(from.equals(partner.name()) && to.equals(client.name()) && held.value() != null);
       default -> true;
     };
-  }
-
-  private void when(BooleanSupplier condition, Runnable then) {
-    chaos.after(POLL, condition.getAsBoolean() ? then : () -> when(condition, then));
   }
 }

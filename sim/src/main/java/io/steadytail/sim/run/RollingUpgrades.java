@@ -20,7 +20,8 @@ final class RollingUpgrades {
   }
 
   static void offer(Chaos chaos) {
-    if (chaos.dice.oneIn(5)) {
+    boolean fromRounds = chaos.cluster.releases().older().equals(Releases.PREVIOUS);
+    if (fromRounds ? !chaos.dice.oneIn(3) : chaos.dice.oneIn(5)) {
       RollingUpgrades upgrades = new RollingUpgrades(chaos);
       chaos
           .cluster
@@ -28,27 +29,28 @@ final class RollingUpgrades {
           .forEach(
               node ->
                   chaos.after(
-                      chaos.dice.millis(5, 300), () -> upgrades.restart(node, Releases.NEXT)));
+                      chaos.dice.millis(5, 300),
+                      () -> upgrades.restart(node, upgrades.releases.newer())));
       chaos.repeat(600, upgrades::step);
       chaos.repeat(400, upgrades::finish);
     }
   }
 
   private void step() {
-    restart(chaos.anyNode(), dice.oneIn(4) ? Releases.PRESENT : Releases.NEXT);
+    restart(chaos.anyNode(), dice.oneIn(4) ? releases.older() : releases.newer());
   }
 
   private void finish() {
     chaos.cluster.operator().tryToFinishUpgrade();
     if (dice.oneIn(8)) {
       SimNode node = chaos.anyNode();
-      chaos.after(dice.millis(1, 200), () -> restart(node, Releases.PRESENT));
+      chaos.after(dice.millis(1, 200), () -> restart(node, releases.older()));
     }
   }
 
   private void restart(SimNode node, VersionRange release) {
     if (!releases.of(node).equals(release) && !node.isRetired()) {
-      chaos.note(release.equals(Releases.NEXT) ? "upgrade" : "downgrade", node);
+      chaos.note(release.equals(releases.newer()) ? "upgrade" : "downgrade", node);
       releases.install(node, release);
       if (node.isRunning()) {
         node.crash();

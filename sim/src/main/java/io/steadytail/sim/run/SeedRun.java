@@ -51,6 +51,14 @@ public record SeedRun(
           blueprint.withCluster(blueprint.cluster().withReplaceAfter(Duration.ofSeconds(3)));
     }
     SimCluster cluster = new SimCluster(seed, blueprint);
+    if (seed % 2 == 0) {
+      cluster.keepEndMarks();
+    } else if (replacesSilentNodes) {
+      cluster.ruleOutSnapshots();
+    }
+    if (conditional && dice.oneIn(3)) {
+      cluster.releases().beginWithThePrevious();
+    }
     if (membership) {
       cluster.spreadOver(new SplittableRandom(seed).nextInt(1, 5));
     }

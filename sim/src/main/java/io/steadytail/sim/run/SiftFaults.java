@@ -16,7 +16,6 @@ import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Violation;
 import io.steadytail.testkit.SimNetwork;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -54,7 +53,7 @@ final class SiftFaults {
       chaos.note("newcomers that lag behind purges", "");
       SimNetwork.Filter lag = (_, _, message, _) -> !faults.holdsUp(message);
       network.addFilter(lag);
-      chaos.undoAfter(Duration.ofDays(1), () -> network.removeFilter(lag));
+      chaos.undoAtEnd(() -> network.removeFilter(lag));
     }
   }
 

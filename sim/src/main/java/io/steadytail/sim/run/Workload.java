@@ -77,7 +77,7 @@ final class Workload {
               .withKeyAffinity(dice.oneIn(2))
               .withHedging(dice.pick(List.of(CoordinatorSettings.Hedging.values())));
     }
-    SimClient client = cluster.newClient(settings);
+    SimClient client = cluster.newClient(settings, !isConditional() || !dice.oneIn(4));
     if (dice.oneIn(2)) {
       client.loop().setClockErrorMillis(ClockFaults.anyErrorMillis(dice));
       cluster.coverage().count("client: started with a wrong clock");
@@ -100,7 +100,7 @@ final class Workload {
     String key = mixed == null ? plainKey() : mixed.key();
     Duration timeout = dice.millis(5, 1000);
     Runnable then = () -> think(client);
-    if (mixed != null && !mixed.isPlain()) {
+    if (mixed != null && !mixed.isPlain(key)) {
       mixed.change(client, key, timeout, then);
     } else if (dice.oneIn(60)) {
       client.scan(dice.between(2, 30), timeout, _ -> then.run());

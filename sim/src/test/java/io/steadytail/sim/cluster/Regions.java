@@ -11,9 +11,6 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.Watched;
 import io.steadytail.client.SteadytailException;
-import io.steadytail.client.standby.Checkpoint;
-import io.steadytail.client.standby.Mirror;
-import io.steadytail.client.standby.Site;
 import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
@@ -21,6 +18,9 @@ import io.steadytail.protocol.collection.Verb;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapFollower;
 import io.steadytail.protocol.net.Network;
+import io.steadytail.standby.Checkpoint;
+import io.steadytail.standby.Mirror;
+import io.steadytail.standby.Site;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimWorld;
 import java.nio.charset.StandardCharsets;
@@ -60,10 +60,22 @@ public final class Regions {
   }
 
   public Regions(SimWorld world, Blueprint ofEast, Blueprint ofWest, VersionRange releaseOfWest) {
+    this(world, ofEast, ofWest, Releases.PRESENT, releaseOfWest);
+  }
+
+  public Regions(
+      SimWorld world,
+      Blueprint ofEast,
+      Blueprint ofWest,
+      VersionRange releaseOfEast,
+      VersionRange releaseOfWest) {
     this.world = world;
     east = new SimCluster(world, ofEast);
     west = new SimCluster(world, ofWest);
+    List.of("A", "B", "C").forEach(node -> east.network().setVersions(node, releaseOfEast));
     List.of("A", "B", "C").forEach(node -> west.network().setVersions(node, releaseOfWest));
+    east.operator().leaveClosed();
+    west.operator().leaveClosed();
     east.found();
     west.found();
   }
@@ -124,12 +136,13 @@ public final class Regions {
   /** An application's client. A failure comes as a {@link Failed}. */
   public final class App {
     private final String name = "app" + ++processes;
-    private final SimLoop loop = world.newLoop();
+    private final SimLoop loop;
     private final Coordinator client;
 
     public Duration timeout = Duration.ofSeconds(5);
 
-    private App(SimCluster cluster) {
+    private App(SimCluster cluster, SimLoop loop) {
+      this.loop = loop;
       Network network = cluster.network().attach(loop, name);
       var maps = new MapFollower(loop, network, cluster.seeds());
       client = new Coordinator(loop, network, maps, CoordinatorSettings.defaults());
@@ -216,7 +229,11 @@ public final class Regions {
   }
 
   public App app(SimCluster cluster) {
-    return new App(cluster);
+    return new App(cluster, world.newLoop());
+  }
+
+  public App clonedApp(SimCluster cluster) {
+    return new App(cluster, world.newClonedLoop());
   }
 
   public Job start(SimCluster cluster, Function<Site, CompletableFuture<?>> command) {

@@ -3,12 +3,14 @@ package io.steadytail.sim.history;
 import static io.steadytail.sim.history.Operation.Result.REFUSED;
 import static io.steadytail.sim.history.Operation.Result.UNCERTAIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.When;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Life;
+import io.steadytail.sim.history.History.Sight;
 import io.steadytail.testkit.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -113,6 +115,27 @@ class MixedOrderTest {
     history.check();
     look("a", SOON);
     assertBroken();
+  }
+
+  @Test
+  void anUncertainTransactionExplainsKeysThatAreReadTogetherOnlyAsAWhole() {
+    found(begin(putIfAbsent("a")), null, 0);
+    world.runFor(Duration.ofMillis(1));
+    List<Operation> parts =
+        List.of(
+            history.beginChange("client", "key", List.of(new Command.Delete(null, false))),
+            history.beginChange("client", "other", List.of(putIfAbsent("b"))));
+    history.declareTransaction(parts);
+    parts.forEach(part -> history.end(part, UNCERTAIN));
+    var deleted = new Sight("key", null, Content.ABSENT);
+    var neverPut = new Sight("other", null, Content.ABSENT);
+    var put = new Sight("other", "b", Content.of(bytes("b"), 0));
+    long now = world.nowNanos();
+
+    assertThat(history.couldHaveRead(now, List.of(deleted))).isTrue();
+    assertThat(history.couldHaveRead(now, List.of(neverPut))).isTrue();
+    assertThat(history.couldHaveRead(now, List.of(deleted, put))).isTrue();
+    assertThat(history.couldHaveRead(now, List.of(deleted, neverPut))).isFalse();
   }
 
   private Operation begin(Command command) {

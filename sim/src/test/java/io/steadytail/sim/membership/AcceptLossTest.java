@@ -26,14 +26,49 @@ class AcceptLossTest {
     empty(1, 2);
 
     assertThat(cost("node-1", "node-2"))
-        .isEqualTo(new LossCost(32, 0, 0, 0, 0, List.of(), List.of(), List.of()));
+        .isEqualTo(new LossCost(0, 32, 0, 0, 0, 0, List.of(), List.of(), List.of()));
     assertThat(cost("node-1"))
-        .isEqualTo(new LossCost(0, 0, 0, 0, 32, List.of("node-2"), List.of(), List.of()));
+        .isEqualTo(new LossCost(0, 0, 0, 0, 0, 32, List.of("node-2"), List.of(), List.of()));
     empty(0);
     assertThat(cost("node-0", "node-1", "node-2"))
-        .isEqualTo(new LossCost(0, 0, 0, 32, 0, List.of(), List.of(), List.of()));
+        .isEqualTo(new LossCost(0, 0, 0, 0, 32, 0, List.of(), List.of(), List.of()));
     centre.runFor(5);
     assertThat(centre.status().unavailablePartitions()).isEqualTo(32);
+  }
+
+  @Test
+  void restartsBesideOneLostDiskAreSaidToLoseNothing() {
+    centre.node(0).kill();
+    centre.node(1).kill();
+    empty(2);
+    centre.node(0).start();
+    centre.node(1).start();
+    centre.runFor(10);
+
+    assertThat(centre.status().problems())
+        .anySatisfy(
+            problem ->
+                assertThat(problem.toString())
+                    .contains("a copy is bad or gone, on node-2,", "this loses nothing"));
+    assertThat(cost("node-0", "node-1", "node-2").lines())
+        .containsExactly(
+            "32 partitions keep two copies. They lose nothing, unless a node was put back to a"
+                + " snapshot.");
+  }
+
+  @Test
+  void theLostNodesNameCoversTheRestartsBesideIt() {
+    centre.machines.forEach(Machine::kill);
+    centre.node(2).wipe();
+    centre.machines.forEach(Machine::start);
+    centre.runFor(20);
+    assertThat(centre.status().problems())
+        .anyMatch(problem -> problem.remedy().endsWith("steadytail accept-loss node-2"));
+    assertThat(cost("node-2").withTwoCopies()).isEqualTo(32);
+
+    centre.command(admin -> admin.acceptLoss(List.of("node-2")));
+
+    centre.await(status -> status.unavailablePartitions() == 0);
   }
 
   @Test
@@ -145,7 +180,7 @@ class AcceptLossTest {
 
     empty(1, 2);
     assertThat(cost("node-0", "node-1", "node-2"))
-        .isEqualTo(new LossCost(0, 0, 0, 32, 0, List.of(), List.of("node-0"), List.of()));
+        .isEqualTo(new LossCost(0, 0, 0, 0, 32, 0, List.of(), List.of("node-0"), List.of()));
 
     removed.start();
     centre.runFor(5);

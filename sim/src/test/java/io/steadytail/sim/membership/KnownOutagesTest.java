@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.testkit.KnownBug;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -15,11 +16,24 @@ class KnownOutagesTest {
   void aRestartJustAfterAnotherNodeDied() throws Exception {
     Datacentre centre = Datacentre.of(1, 3, SMALL);
     centre.node(0).kill();
-    centre.runFor(1);
+    centre.world.runFor(Duration.ofMillis(200));
 
     restart(centre.node(1));
 
     expectOutage(centre, 30, "node-1 can't vote until it hears from node-0");
+  }
+
+  @Test
+  void aRestartSoonAfterAnotherProcessDiedIsNoOutage() {
+    Datacentre centre = Datacentre.of(1, 3, ClusterSettings.defaults().withPartitions(128));
+    centre.runFor(2);
+    centre.node(0).kill();
+    centre.world.runFor(Duration.ofMillis(2400));
+
+    restart(centre.node(1));
+    centre.runFor(10);
+
+    assertThat(centre.status().unavailablePartitions()).isZero();
   }
 
   @Test

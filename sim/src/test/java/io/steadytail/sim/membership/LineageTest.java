@@ -53,7 +53,7 @@ class LineageTest {
     List<Machine> seated = centre.seated();
     List<Machine> most = centre.machines.stream().filter(not(seated::contains)).toList();
     cutOff(centre, most);
-    most.forEach(centre::remove);
+    most.forEach(node -> centre.command(admin -> admin.remove(List.of(node.name), true)));
 
     assertNeedsForce(centre, most);
   }

@@ -7,7 +7,6 @@ import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
-import io.steadytail.client.Operations.ScanPage;
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.core.ClusterVersion;
@@ -27,9 +26,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/**
- * Collections are off at the first cluster version, and a client of that one is never shown any.
- */
+/** A cluster that is still at the first version runs, without collections until the finish. */
 class TypesUpgradeTest {
   private static final VersionRange FIRST =
       new VersionRange(ClusterVersion.FIRST, ClusterVersion.FIRST);
@@ -40,21 +37,18 @@ class TypesUpgradeTest {
       new Datacentre(1, ClusterSettings.defaults().withPartitions(32));
 
   @Test
-  void collectionsWaitForTheFinishAndOlderClientsAreTurnedAwayFromThem() {
+  void collectionsWaitForTheFinish() {
     IntStream.range(0, 3).forEach(node -> centre.network.setVersions("node-" + node, FIRST));
-    centre.network.setVersions("old", FIRST);
     centre.network.useCodecs(Node.codecs());
+    var previous = new VersionRange(ClusterVersion.FIRST, ClusterVersion.REVISED_RULES);
+    centre.network.setUsualVersions(previous);
     centre.found(3);
     var modern = new Client("modern");
-    var old = new Client("old");
     assertThat(modern.change(ADD)).asString().startsWith("REFUSED").contains("upgrade finish");
 
-    for (Machine machine : centre.machines) {
-      machine.kill();
-      centre.network.setVersions(machine.host, VersionRange.OF_THIS_RELEASE);
-      machine.start();
-      centre.await(status -> status.healthy() && status.leader() != null);
-    }
+    roll(previous);
+    roll(VersionRange.OF_THIS_RELEASE);
+    centre.network.setUsualVersions(VersionRange.OF_THIS_RELEASE);
     assertThat(modern.change(ADD)).asString().startsWith("REFUSED").contains("upgrade finish");
     Command script = SimScripts.of(List.of(new Command.Add(1)));
     assertThat(modern.change(List.of(script))).asString().contains("upgrade finish");
@@ -63,13 +57,16 @@ class TypesUpgradeTest {
 
     assertThat(modern.change(ADD)).asString().contains("DONE");
     assertThat(modern.read()).asString().contains("type=SET");
-    assertThat(old.read()).asString().startsWith("REFUSED").contains("upgrade the client");
-    assertThat(old.change(List.of(new Command.Add(1)))).asString().contains("upgrade the client");
-    assertThat(
-            ((ScanPage)
-                    old.<ScanPage>ask((by, then) -> old.coordinator.scan(0, 10, false, by, then)))
-                .keys())
-        .containsExactly(KEY);
+  }
+
+  private void roll(VersionRange release) {
+    for (Machine machine : centre.machines) {
+      machine.kill();
+      centre.network.setVersions(machine.host, release);
+      machine.start();
+      centre.await(status -> status.healthy() && status.leader() != null);
+    }
+    assertThat(centre.status().clusterVersion()).isEqualTo(ClusterVersion.FIRST);
   }
 
   private final class Client {

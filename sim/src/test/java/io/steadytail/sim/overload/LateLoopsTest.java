@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every message is tens of milliseconds late, as while nodes start on the cores of busy ones. */
 class LateLoopsTest {
@@ -29,9 +31,10 @@ class LateLoopsTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** See journal/bugs/late-confirmations-miss-rounds.md. */
-  @Test
-  void aCoordinatorThatIsLateByAStepGetsIntoABusyKeysRounds() {
-    StarvedCluster late = new StarvedCluster(1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCoordinatorThatIsLateByAStepGetsIntoABusyKeysRounds(boolean inRounds) {
+    StarvedCluster late = StarvedCluster.changing(inRounds);
     List<SimClient> clients = Stream.generate(late::newClient).limit(4).toList();
     String slow = clients.getFirst().name();
     late.cluster.network().setWeather(Weather.CALM.withDelay(25 * MILLI, 30 * MILLI));
@@ -58,9 +61,10 @@ class LateLoopsTest {
   }
 
   /** See journal/bugs/late-replica-gets-a-rival.md. */
-  @Test
-  void aProposerThatIsLateByLessThanARoundGetsNoRival() {
-    StarvedCluster late = new StarvedCluster(1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProposerThatIsLateByLessThanARoundGetsNoRival(boolean inRounds) {
+    StarvedCluster late = StarvedCluster.changing(inRounds);
     SimClient client = late.newClient();
     Set<String> proposers = new HashSet<>();
     late.cluster
@@ -96,21 +100,24 @@ class LateLoopsTest {
   @Test
   void aSurvivorsHiccupGetsNoPutRefused() {
     List<Operation> puts =
-        throughAHiccup((client, key) -> client.put(key, 20, Expiry.NEVER, TIMEOUT, NOTHING));
+        throughAHiccup(false, (client, key) -> client.put(key, 20, Expiry.NEVER, TIMEOUT, NOTHING));
     assertThat(failures(puts)).as("failed puts").isZero();
   }
 
   /** One late reply is not the time of each step that is to come. */
-  @Test
-  void aSurvivorsHiccupGetsNoIncrementRefused() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSurvivorsHiccupGetsNoIncrementRefused(boolean inRounds) {
     List<Command> add = List.of(new Command.Add(1));
     assertThat(
             throughAHiccup(
+                inRounds,
                 (client, key) -> client.change(key, add, TIMEOUT.multipliedBy(10), NOTHING)))
         .allMatch(call -> call.result() == Result.OK)
         .allMatch(call -> call.endNanos() - call.startNanos() < TIMEOUT.toNanos());
 
-    var calls = throughAHiccup((client, key) -> client.change(key, add, TIMEOUT, NOTHING));
+    var calls =
+        throughAHiccup(inRounds, (client, key) -> client.change(key, add, TIMEOUT, NOTHING));
     assertThat(calls).noneMatch(call -> call.result() == Result.UNCERTAIN);
 
     assertThat(failures(calls)).as("failed increments").isZero();
@@ -133,8 +140,9 @@ class LateLoopsTest {
   }
 
   /** A light load, while one node is stopped and another stands still for 300 ms. */
-  private static List<Operation> throughAHiccup(BiFunction<SimClient, String, Operation> write) {
-    StarvedCluster late = new StarvedCluster(1);
+  private static List<Operation> throughAHiccup(
+      boolean inRounds, BiFunction<SimClient, String, Operation> write) {
+    StarvedCluster late = StarvedCluster.changing(inRounds);
     SimClient client = late.newClient();
     late.cluster.members().getFirst().stop();
     late.pass(5);

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts and moves change a key's proposer. See journal/bugs/rivals-void-each-other.md. */
 class RivalProposersTest {
@@ -24,18 +26,20 @@ class RivalProposersTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final List<Command> ADD = List.of(new Command.Add(1));
 
-  private final StarvedCluster late = new StarvedCluster(1);
-  private final SimCluster cluster = late.cluster;
+  private StarvedCluster late = new StarvedCluster(1);
+  private SimCluster cluster = late.cluster;
   private final List<Operation> calls = new ArrayList<>();
 
-  @Test
-  void twoProposersOfABusyKeyFailNoRequest() {
-    countThrough(cluster.members().subList(0, 2));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoProposersOfABusyKeyFailNoRequest(boolean inRounds) {
+    countThrough(2, inRounds);
   }
 
-  @Test
-  void norDoThree() {
-    countThrough(cluster.members());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoThree(boolean inRounds) {
+    countThrough(3, inRounds);
   }
 
   @Test
@@ -88,7 +92,10 @@ class RivalProposersTest {
   }
 
   /** A round takes about 100 ms, and each node has a client whose requests reach no other. */
-  private void countThrough(List<SimNode> proposers) {
+  private void countThrough(int rivals, boolean inRounds) {
+    late = StarvedCluster.changing(inRounds);
+    cluster = late.cluster;
+    List<SimNode> proposers = cluster.members().subList(0, rivals);
     cluster.network().setWeather(Weather.CALM.withDelay(8 * MILLI, 16 * MILLI));
     for (SimNode proposer : proposers) {
       SimClient client = late.newClient();

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Processes stand still now and then, as when their hosts withhold their cores. */
 class StallsTest {
@@ -52,6 +54,56 @@ class StallsTest {
     assertThat(failures(puts)).as("failed puts").isZero();
   }
 
+  /** Far more puts pile up than the client's window holds. See journal/served-rate-window.md. */
+  @Test
+  void aStallOfAllNodesIsNotTakenForAFlood() {
+    StarvedCluster stalled = new StarvedCluster(1);
+    SimClient client = stalled.newClient();
+    List<Operation> puts = new ArrayList<>();
+    Runnable put =
+        () -> puts.add(client.put("key" + puts.size(), 20, Expiry.NEVER, TIMEOUT, NOTHING));
+    stalled.offer(1000, 1, put);
+
+    for (SimNode node : stalled.cluster.members()) {
+      node.pause();
+      stalled.cluster.world().schedule(400 * MILLI, node::resume);
+    }
+    stalled.offer(1000, 1, put);
+    stalled.pass(1);
+
+    assertThat(puts).allMatch(each -> each.hasEnded() && each.result() == Result.OK);
+  }
+
+  /** As at a gateway, whose commands have 1.5 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStallOfMostOfTheTimeoutFailsNothingOfALightLoad(boolean ofTheClient) {
+    StarvedCluster stalled = new StarvedCluster(1);
+    SimClient client = stalled.newClient();
+    List<Operation> calls = new ArrayList<>();
+    Runnable three =
+        () -> {
+          calls.add(stalled.get(client, NOTHING));
+          calls.add(stalled.put(client, NOTHING));
+          calls.add(stalled.increment(client, NOTHING));
+        };
+    stalled.offer(300, 1, three);
+
+    if (ofTheClient) {
+      client.loop().pause();
+      stalled.cluster.world().schedule(1200 * MILLI, client.loop()::resume);
+    } else {
+      for (SimNode node : stalled.cluster.members()) {
+        node.pause();
+        stalled.cluster.world().schedule(1200 * MILLI, node::resume);
+      }
+    }
+    stalled.offer(300, 2, () -> client.loop().execute(three));
+    stalled.pass(1);
+
+    assertThat(calls).hasSize(2700).allMatch(each -> each.hasEnded() && each.result() == Result.OK);
+  }
+
   /** An open bug. With all three running, the client goes round the same node. */
   @Test
   void aSurvivorThatIsShortOfCpuFailsNoRead() throws Exception {
@@ -77,14 +129,12 @@ class StallsTest {
         "refused puts", () -> assertThat(refused).as("refused puts").isLessThanOrEqualTo(slow));
   }
 
-  /** An open bug: a busy key's write may wait for four rounds. See journal/planned-changes.md. */
+  /** In rounds it was not. See journal/planned-changes.md. */
   @Test
-  void aBusyKeyIsServedWhereverAQuietOneIs() throws Exception {
+  void aBusyKeyIsServedWhereverAQuietOneIs() {
     long ofQuietKeys = failures(incrementsAtFitfulNodes(1000));
     long failed = failures(incrementsAtFitfulNodes(1));
-    KnownBug.expectFailure(
-        "failed increments",
-        () -> assertThat(failed).as("failed increments").isLessThanOrEqualTo(ofQuietKeys));
+    assertThat(failed).as("failed increments").isLessThanOrEqualTo(ofQuietKeys);
   }
 
   private static List<Operation> readsBesideAStarvedNode(boolean anotherIsDown) {

@@ -39,6 +39,15 @@ final class StarvedCluster {
   }
 
   StarvedCluster(int nodes, int zones, int partitions) {
+    this(nodes, zones, partitions, false);
+  }
+
+  /** One partition, in a cluster that runs rounds or chains. */
+  static StarvedCluster changing(boolean inRounds) {
+    return new StarvedCluster(3, 1, 1, inRounds);
+  }
+
+  private StarvedCluster(int nodes, int zones, int partitions, boolean inRounds) {
     Blueprint usual = Blueprint.onePartition();
     cluster =
         new SimCluster(
@@ -52,6 +61,9 @@ final class StarvedCluster {
                 roomyEngine(),
                 usual.scheduler()));
     cluster.spreadOver(zones);
+    if (inRounds) {
+      cluster.releases().beginWithThePrevious();
+    }
     cluster.found();
   }
 

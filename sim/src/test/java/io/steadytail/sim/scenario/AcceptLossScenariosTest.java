@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
 
 /** No copy is destroyed until others are known to hold all that it holds (R11). */
 class AcceptLossScenariosTest extends Scene {
@@ -121,7 +122,8 @@ class AcceptLossScenariosTest extends Scene {
     assertADamagedDiskGivesWhatWasCreated();
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void soIsOneThatOnlyARemovedNodeStillHolds() {
     SimNode d = cluster.addNode();
     awaitWhole(d);

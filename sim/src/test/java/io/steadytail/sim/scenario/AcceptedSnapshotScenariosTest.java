@@ -300,6 +300,7 @@ class AcceptedSnapshotScenariosTest extends Scene {
 
   /** By a conditional write, which ranks below any plain one that it did not see. */
   private String create(String key) {
+    awaitOpen();
     var append = new Command.Append(client.newValue(key, 30));
     saved(client.change(key, List.of(append), PATIENT, NOTHING));
     pass(200);

@@ -45,7 +45,7 @@ class BarrierScenariosTest extends BehindScene {
     assertNoFloorSettlesUntil(stuck);
   }
 
-  @Scenario
+  @AlsoWithoutSnapshots
   void noFloorSettlesWhileTwoMembersLackAWrite() {
     Gate stuck = stop(valueOf(KEY)).from(a);
     putOnlyOn(a, KEY);

@@ -12,12 +12,14 @@ import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
 
 /** A round proposes only what its coordinator has confirmed for that round (C3, C6). */
 class ConfirmationScenariosTest extends RoundScene {
   private static final Command TAKE = new Command.Delete(null, true);
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aRequestThatArrivesAfterItsErrorIsNotApplied() {
     putBytes();
     stopRepair();
@@ -31,7 +33,8 @@ class ConfirmationScenariosTest extends RoundScene {
     assertRefused(append);
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aRequestWhoseCallerHasGoneIsNotApplied() {
     putBytes();
     stopRepair();
@@ -86,7 +89,8 @@ class ConfirmationScenariosTest extends RoundScene {
     assertThat(saved(patient).found().valueBytes()).isLessThan(3 * first);
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aCallerWhoLeavesASharedRequestAfterItsConfirmationIsUncertain() {
     putBytes();
     stopRepair();
@@ -94,7 +98,7 @@ class ConfirmationScenariosTest extends RoundScene {
     Operation hasty = append(client, Duration.ofMillis(40));
     Operation patient = append(client, PATIENT);
     await(alone::hasEnded);
-    Gate slow = stop(COMMIT);
+    Gate slow = stop(COMMIT.or(DECIDED));
     assertThat(finish(hasty).result()).isEqualTo(Result.UNCERTAIN);
     slow.deliver();
 
@@ -151,7 +155,8 @@ class ConfirmationScenariosTest extends RoundScene {
     assertEveryPairReads(whole);
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aSilentCoordinatorHoldsUpNoOther() {
     int first = putBytes();
     stopRepair();
@@ -183,7 +188,8 @@ class ConfirmationScenariosTest extends RoundScene {
     putBytes(); // The checker of mixed histories knows no value that large.
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aValueThatWasTakenReachesItsCallerWhateverOthersTakeMeanwhile() {
     putBytes();
     stopRepair();

@@ -15,6 +15,7 @@ import io.steadytail.sim.history.Operation.Result;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
 
 /** What needs the time waits, or is refused, until two clocks agree. The rest goes on (R7). */
 class DisputedClockScenariosTest extends Scene {
@@ -66,7 +67,8 @@ class DisputedClockScenariosTest extends Scene {
     assertThat(entryOn(a, KEY).expiresAtMillis()).isGreaterThan(before);
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aRoundStartsNoLifeOnceTheClocksHaveParted() {
     c.crash();
     pass(300);
@@ -120,7 +122,8 @@ class DisputedClockScenariosTest extends Scene {
     delete(KEY);
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aCommandThatFollowsAPastExpiryInOneRequestDoesNotGoByTheSlowerClock() {
     put(KEY);
     c.crash();
@@ -232,7 +235,8 @@ class DisputedClockScenariosTest extends Scene {
     assertThat(saved(get).value()).isNull();
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aRoundShowsNoValueWhoseTimeHadComeBeforeItsRequest() {
     SimClient locker = newClient();
     Gate news = delayNewsOfTheClocks(52);

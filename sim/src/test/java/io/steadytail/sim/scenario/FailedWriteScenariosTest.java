@@ -225,7 +225,7 @@ class FailedWriteScenariosTest extends Scene {
     assertEveryPairReads(KEY, null);
   }
 
-  @Scenario
+  @AlsoWithoutSnapshots
   void restartsThatForgetAReservationAlsoVoidItsStores() {
     put(KEY);
     SimClient unlucky = newClient();
@@ -412,7 +412,8 @@ class FailedWriteScenariosTest extends Scene {
 
   /** More of them than a partition's saved state can name. */
   private void strandManyKeys() {
-    // A new client keeps only 64 writes in progress.
+    // A new client keeps only 64 writes in progress, and fewer at nodes that may have a queue.
+    List.of(a, b, c).forEach(node -> node.assumeNoQueue());
     List<SimClient> unlucky = IntStream.range(0, 4).mapToObj(_ -> newClient()).toList();
     unlucky.forEach(each -> stop(Request.Write.class).from(each));
     IntStream.range(0, 200).forEach(i -> startPut(unlucky.get(i % 4), "key" + i));

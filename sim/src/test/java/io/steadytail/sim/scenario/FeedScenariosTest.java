@@ -188,6 +188,7 @@ class FeedScenariosTest extends Scene {
     awaitPurge(KEY);
   }
 
+  @InRounds
   @Scenario
   void aNamedConsumerHoldsBackNoRecordsOfConditionalWrites() {
     BooleanSupplier hasRecord = () -> a.storeOf(0).get(Records.of(0), KEY.getBytes(UTF_8)) != null;
@@ -201,6 +202,7 @@ class FeedScenariosTest extends Scene {
     assertThat(hasRecord.getAsBoolean()).as("spent record").isFalse();
   }
 
+  @InRounds
   @Scenario
   void recordsThatGoTakeNoDeleteFromANamedConsumer() {
     put(KEY);

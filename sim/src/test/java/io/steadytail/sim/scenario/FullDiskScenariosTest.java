@@ -11,10 +11,12 @@ import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
 
 /** What was under way as the disks filled must not keep a key from being read or deleted. */
 class FullDiskScenariosTest extends RoundScene {
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aReadWritesBackToAFullDisk() {
     put(KEY);
     stopRepair();
@@ -24,7 +26,8 @@ class FullDiskScenariosTest extends RoundScene {
     assertThat(saved(tryRead(a, b, KEY)).value()).isEqualTo(newer);
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aDeleteIsRepairedThoughAValueAheadOfItFindsNoRoom() {
     put(KEY);
     Gate repair = stopRepair();
@@ -75,7 +78,8 @@ class FullDiskScenariosTest extends RoundScene {
   }
 
   /** So are disks that the store itself has filled. */
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aReadWritesBackALargeValueToDisksThatAreTooFullToLogIt() {
     putLargeOnlyOnA();
     for (SimNode node : List.of(b, c)) {
@@ -88,7 +92,8 @@ class FullDiskScenariosTest extends RoundScene {
   }
 
   /** An open bug: with the third out of reach, only a second copy makes either answer safe. */
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aReadOfALargeValueThatOneFullDiskAloneHoldsIsAnswered() throws Exception {
     putLargeOnlyOnA();
     fillEveryDisk();
@@ -111,7 +116,8 @@ class FullDiskScenariosTest extends RoundScene {
     assertThat(entryOn(a, KEY).valueBytes()).isGreaterThanOrEqualTo(200_000);
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void fullDisksTakeAConditionalDelete() {
     saved(client.put(KEY, 20, new Expiry.After(600_000), PATIENT, NOTHING));
     put("endless");

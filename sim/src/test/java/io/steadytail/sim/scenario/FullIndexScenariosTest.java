@@ -3,7 +3,12 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.Entry;
+import io.steadytail.engine.WritableStore;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Request;
@@ -12,8 +17,10 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -21,6 +28,9 @@ import java.util.stream.IntStream;
 
 /** Deletes must make room in a full index, though their tombstones need all three replicas. */
 class FullIndexScenariosTest extends Scene {
+  /** No replica holds this partition, so none spreads its keys. */
+  private static final int UNMAPPED = 1;
+
   @Override
   Blueprint blueprint() {
     Blueprint usual = Blueprint.onePartition();
@@ -69,6 +79,33 @@ class FullIndexScenariosTest extends Scene {
     deleteAllAndGoOn(keys);
   }
 
+  /** Only two well members leave out a third, and nothing is purged until they do (R12). */
+  @Scenario
+  void purgingGoesOnAfterTwoMembersWereStarvedInTurn() {
+    useUpTheRoomForCopies(c);
+    put("missed by C");
+    awaitSeal(a, b);
+    Gate copy = stop(BehindScene.valueOf("missed by B")).from(a);
+    putOnlyOn(a, "missed by B");
+    useUpTheRoomForCopies(b);
+    restart(b);
+    copy.lift();
+    pass(2000);
+
+    while (c.storeOf(0).indexShare() > 1.1) {
+      c.storeOf(0).replication().purgeTombstones(UNMAPPED, Long.MAX_VALUE, 1);
+      pass(20);
+    }
+    awaitWhole(c);
+    assertThat(c.storeOf(0).indexShare()).as("still full for clients").isGreaterThan(1);
+    delete("missed by B"); // B has no room for its tombstone either.
+    pass(3000);
+    Entry tombstone = entryOn(c, "missed by B");
+    List.of(b, c).forEach(node -> node.storeOf(0).replication().drop(UNMAPPED));
+
+    assertThat(tombstone).isNull();
+  }
+
   @Scenario
   void deletingAnAbsentKeyIsRefusedUntilItsTombstoneHasRoom() {
     int keys = fill();
@@ -77,6 +114,23 @@ class FullIndexScenariosTest extends Scene {
     delete("absent");
   }
 
+  @Scenario
+  void aChangeOfANewKeyFailsAtOnceAndOneOfAHeldKeyGoesOn() {
+    put(KEY);
+    int keys = fill();
+    List<Command> create = List.of(new Command.Append(client.newValue("new", 20)));
+    Operation change = client.change("new", create, PATIENT, NOTHING);
+    pass(1000);
+
+    assertRefused(change);
+    assertThat(change.toString()).contains("no memory");
+    saved(
+        client.change(
+            KEY, List.of(new Command.Append(client.newValue(KEY, 20))), PATIENT, NOTHING));
+    deleteAllAndGoOn(keys);
+  }
+
+  @InRounds
   @Scenario
   void aConditionalWriteFailsAtOnceWhileItsRecordHasNoRoom() {
     put(KEY);
@@ -136,7 +190,8 @@ class FullIndexScenariosTest extends Scene {
     Gate aFromB = stop(PeerMessage.Exchange.class).from(a, b).to(a, b);
     pass(200);
     Gate slow = stop(Request.Write.class).to(a);
-    // A new client keeps only 64 writes in progress.
+    // A new client keeps only 64 writes in progress, and fewer at nodes that may have a queue.
+    List.of(a, b, c).forEach(node -> node.assumeNoQueue());
     List<SimClient> slowWriters = IntStream.range(0, 5).mapToObj(_ -> newClient()).toList();
     for (int key = 0; key < 250; key++) {
       startPut(slowWriters.get(key % 5), "late" + key);
@@ -174,6 +229,16 @@ class FullIndexScenariosTest extends Scene {
     assertEveryPairReads(KEY, null);
     assertEveryPairReads("kept", kept);
     assertThat(stages).as("B is empty and C missed a purge").contains(Stage.WAITING_FOR_OPERATOR);
+  }
+
+  /** The same keys can take more room on one replica than on another. */
+  private void useUpTheRoomForCopies(SimNode node) {
+    var store = (WritableStore) node.storeOf(0);
+    for (int key = 0; store.replication().hasRoomForCopy(true); key++) {
+      byte[] name = ByteBuffer.allocate(200).putInt(key).array();
+      store.put(UNMAPPED, Item.tombstone(name, new Version(1, 1, 0)), Work.REPAIR);
+      pass(5);
+    }
   }
 
   /** Writes new keys, several at a time, until all of a burst are refused. */

@@ -4,6 +4,8 @@ import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.ChainMessage;
+import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.testkit.SimNetwork;
@@ -37,6 +39,14 @@ final class Gate implements SimNetwork.Filter {
 
   static Predicate<Message> exchange(Predicate<Exchange> test) {
     return message -> message instanceof Exchange exchange && test.test(exchange);
+  }
+
+  /** A home's message of that kind, or a peer's answer. */
+  static Predicate<Message> chain(Class<? extends ChainMessage> kind) {
+    return message ->
+        (message instanceof PeerMessage.ToChain call && kind.isInstance(call.message()))
+            || (message instanceof PeerMessage.FromChain answer
+                && kind.isInstance(answer.message()));
   }
 
   static Predicate<Message> body(Class<? extends Body> type) {

@@ -21,13 +21,15 @@ import org.junit.jupiter.api.RepeatedTest;
 
 /** Requests that are small, but cost much, share a round only up to its limits (C15). */
 class HeavyRoundScenariosTest extends RoundScene {
-  @RepeatedTest(2)
+  @BothWays
+  @RepeatedTest(4)
   void aRoundTakesNoMoreRequestsOnceItHasWorkedLong() {
     Command tooMany = typed(Verb.HRANDFIELD, List.of("-200000"));
     assertThat(roundsFor(20, nCopies(2, tooMany))).isGreaterThanOrEqualTo(5);
   }
 
-  @RepeatedTest(2)
+  @BothWays
+  @RepeatedTest(4)
   void aRoundTakesNoMoreRequestsOnceItsAnswersAreLong() {
     Command set = typed(Verb.HSET, List.of("long", "v".repeat(10_000)));
     saved(client.change(KEY, List.of(set), PATIENT, NOTHING));
@@ -35,7 +37,8 @@ class HeavyRoundScenariosTest extends RoundScene {
     assertThat(roundsFor(20, List.of(get))).isGreaterThanOrEqualTo(5);
   }
 
-  @RepeatedTest(2)
+  @BothWays
+  @RepeatedTest(4)
   void roundsOnManyKeysHoldOnlySoManyLongAnswersAtOnce() {
     Set<Long> asked = new HashSet<>();
     stop(
@@ -61,7 +64,8 @@ class HeavyRoundScenariosTest extends RoundScene {
     calls.forEach(this::saved);
   }
 
-  @RepeatedTest(2)
+  @BothWays
+  @RepeatedTest(4)
   void aLongRequestWaitsForItsProposersTimeWhileShortOnesPass() {
     List<Runnable> releases = Stream.of(a, b, c).map(SimNode::holdComputations).toList();
     Operation heavy = client.change(KEY, manySets(), PATIENT, NOTHING);
@@ -92,7 +96,7 @@ class HeavyRoundScenariosTest extends RoundScene {
 
   /** Each client sets a field of its own, and then looks. */
   private int roundsFor(int clients, List<Command> looks) {
-    AtomicInteger proposals = count(PROPOSAL, a, b);
+    AtomicInteger proposals = count(PROPOSAL.or(DECIDED), a, b);
     List<Operation> calls =
         IntStream.range(0, clients)
             .mapToObj(i -> typed(Verb.HSET, List.of("field-" + i, "1")))

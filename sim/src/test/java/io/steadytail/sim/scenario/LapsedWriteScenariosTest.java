@@ -166,6 +166,7 @@ class LapsedWriteScenariosTest extends Scene {
     assertThat(valueOn(a, KEY)).isNull();
   }
 
+  @InRounds
   @Scenario
   void norIsOneThatARoundWasShownBeforeAStart() {
     stopRepair();

@@ -74,6 +74,22 @@ class OldCopyScenariosTest extends Scene {
   }
 
   @Scenario
+  void statusThenSaysSoAndNamesOnlyTheCopy() {
+    put(KEY);
+    Snapshot old = dataOf(b).snapshot();
+    String value = put(KEY);
+    List.of(a, b, c).forEach(SimNode::cutPower);
+    dataOf(b).rollBack(old);
+    b.noteCopiedFiles();
+    restartAll();
+
+    assertThat(awaitRemedyForLoss()).endsWith("this loses nothing: steadytail accept-loss B");
+    cluster.operator().acceptLoss(List.of(b));
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
   void aClusterThatWasMovedByCopyingSaysSoAndLosesNothingOnceVouchedFor() {
     put("deleted");
     c.crash();
@@ -83,7 +99,9 @@ class OldCopyScenariosTest extends Scene {
     List.of(a, b, c).forEach(SimNode::noteCopiedFiles);
     for (int starts = 0; starts < 2; starts++) {
       restartAll();
-      assertThat(awaitRemedyForLoss()).contains("are copies", "node adopt --force");
+      assertThat(awaitRemedyForLoss())
+          .contains("are copies", "node adopt --force")
+          .doesNotContain("this loses nothing");
       assertRefused(tryRead(a, b, KEY));
     }
 
@@ -263,6 +281,9 @@ class OldCopyScenariosTest extends Scene {
     await(() -> b.hasStarted() && c.hasStarted());
     pass(1000);
     standings.lift();
+    pass(1000);
+
+    assertThat(b.behind()).singleElement().matches(copy -> copy.knownBad(), "is known bad");
     assertNoneServesUntilTheLossIsAccepted();
   }
 

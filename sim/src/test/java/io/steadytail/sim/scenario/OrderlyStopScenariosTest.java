@@ -10,6 +10,7 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 import java.util.function.Predicate;
@@ -200,8 +201,39 @@ class OrderlyStopScenariosTest extends Scene {
     stopInOrder(c);
     String value = put(KEY);
     witness.crash();
+    startOnlyToGrantLeases(witness);
     pass(1000);
     restart(b);
+
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  /** An open outage: those two can't tell this from B's snapshot beside a removed A (R13). */
+  @Scenario
+  void aPeerShouldComeBackWithinItsLeaseThoughHalfOfTheNodesAreDown() throws Exception {
+    addWitness();
+    stopInOrder(c);
+    put(KEY);
+    stopInOrder(b);
+    witness.crash();
+    b.start();
+    pass(2000);
+
+    KnownBug.expectFailure("a vote", () -> assertThat(b.isWhole()).as("a vote").isTrue());
+    witness.start();
+    awaitWhole(b);
+  }
+
+  @Scenario
+  void aPeerWhoseProcessCrashesAlongWithTheWitnessComesBack() {
+    cluster.keepEndMarks();
+    addWitness();
+    stopInOrder(c);
+    String value = put(KEY);
+    b.crash();
+    witness.crash();
+    b.start();
+    witness.start();
 
     assertThat(read(a, b, KEY)).isEqualTo(value);
   }
@@ -213,6 +245,7 @@ class OrderlyStopScenariosTest extends Scene {
     String value = put(KEY);
     stopInOrder(b);
     witness.crash();
+    startOnlyToGrantLeases(witness);
     b.start();
 
     assertThat(read(a, b, KEY)).isEqualTo(value);
@@ -225,6 +258,7 @@ class OrderlyStopScenariosTest extends Scene {
     String value = put(KEY);
     stopInOrder(b);
     witness.crash();
+    startOnlyToGrantLeases(witness);
     Gate news = stop(PeerMessage.Exchange.class).from(b);
     b.start();
     pass(1000);

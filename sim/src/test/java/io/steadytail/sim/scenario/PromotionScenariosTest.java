@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.feed.FeedEvent;
-import io.steadytail.client.standby.Checkpoint;
-import io.steadytail.client.standby.Roles;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.sim.cluster.Regions.Job;
+import io.steadytail.standby.Checkpoint;
+import io.steadytail.standby.Roles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

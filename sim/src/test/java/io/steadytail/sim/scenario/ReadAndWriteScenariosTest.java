@@ -11,9 +11,11 @@ import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Ordering, settling and expiry (R1 to R3). */
 class ReadAndWriteScenariosTest extends Scene {
@@ -62,6 +64,27 @@ class ReadAndWriteScenariosTest extends Scene {
     assertEveryPairReads(KEY, null);
 
     assertThat(saidSo).containsExactly(a.name());
+  }
+
+  /** A crowd's places would otherwise fill its queue by themselves (O2). */
+  @Scenario
+  void aShardSharesItsPlacesAmongItsClients() {
+    List<SimClient> crowd = Stream.generate(this::newClient).limit(8).toList();
+    crowd.forEach(each -> saved(startPut(each, KEY)));
+    List<Integer> places = new ArrayList<>();
+    cluster
+        .network()
+        .addFilter(
+            (_, _, message, _) -> {
+              if (message instanceof Reply.Held held) {
+                places.add(held.load().places());
+              }
+              return true;
+            });
+
+    put(KEY);
+
+    assertThat(places).isNotEmpty().allMatch(each -> each <= 256 / crowd.size());
   }
 
   @Scenario("model: fetch_any")

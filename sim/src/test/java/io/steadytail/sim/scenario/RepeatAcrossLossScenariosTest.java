@@ -8,6 +8,7 @@ import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
 
 /**
  * A and B apply an append, and its answer is lost. A read brings C the result without its receipt.
@@ -18,7 +19,8 @@ class RepeatAcrossLossScenariosTest extends RoundScene {
   private int onceBytes;
   private Gate repeats;
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void anAcceptedLossEndsItUncertain() {
     applyAndStopAAndB();
 
@@ -27,7 +29,8 @@ class RepeatAcrossLossScenariosTest extends RoundScene {
     assertAppliedOnce();
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void soDoesALaterOne() {
     acceptTheLossOfAAndB();
     applyAndStopAAndB();
@@ -37,7 +40,8 @@ class RepeatAcrossLossScenariosTest extends RoundScene {
     assertAppliedOnce();
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void soDoOldCopiesThatAreAdoptedByForce() {
     applyAndAdoptOlderCopies();
 
@@ -45,14 +49,16 @@ class RepeatAcrossLossScenariosTest extends RoundScene {
   }
 
   /** The map does not count this loss, so its mark brings no leap. */
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void alsoAfterAnEarlierLoss() {
     acceptTheLossOfAAndB();
     applyAndAdoptOlderCopies();
     assertAppliedOnce();
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void orAfterAnEarlierAdoption() {
     applyAndAdoptOlderCopies();
     assertAppliedOnce();

@@ -28,7 +28,7 @@ class RestartedErasScenariosTest extends Scene {
         usual.scheduler());
   }
 
-  @Scenario
+  @AlsoWithoutSnapshots
   void purgingGoesOnThoughAllMembersRestartWithinEachEra() {
     put(KEY);
     delete(KEY);

@@ -89,6 +89,11 @@ class ReturnAfterLossScenariosTest extends Scene {
 
   @Scenario
   void itsPurgesAndCursorsCostThreeNewDisksNothing() {
+    // These leaps take its eras past those that new disks make by themselves (S17).
+    for (int i = 0; i < 6; i++) {
+      List.of(a, b, c).forEach(this::restart);
+      awaitWhole(a, b, c);
+    }
     for (int i = 0; i < 3; i++) {
       put("deleted");
       delete("deleted");
@@ -553,6 +558,7 @@ class ReturnAfterLossScenariosTest extends Scene {
   }
 
   private void append(String key) {
+    awaitOpen();
     var append = new Command.Append(client.newValue(key, 30));
     saved(client.change(key, List.of(append), PATIENT, NOTHING));
     pass(200);

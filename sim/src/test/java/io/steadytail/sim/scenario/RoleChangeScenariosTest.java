@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.steadytail.client.standby.Mirror;
-import io.steadytail.client.standby.Roles;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.feed.WriteGate.Role;
@@ -18,6 +16,8 @@ import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.standby.Mirror;
+import io.steadytail.standby.Roles;
 import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk;
 import java.time.Duration;
@@ -264,6 +264,24 @@ class RoleChangeScenariosTest extends StandbyScene {
 
   @Scenario
   void aPartitionThatLostEveryCopyKeepsTheClustersRole() {
+    SimCluster closed = foundFiveNodes();
+    regions.start(closed, Roles::close).await();
+
+    loseTheKeysNodes(closed);
+
+    assertRefusesWrites(regions.app(closed));
+  }
+
+  @Scenario
+  void aPrimaryThatServesOtherPartitionsThroughALossStaysOpen() {
+    SimCluster primary = foundFiveNodes();
+
+    loseTheKeysNodes(primary);
+
+    done(regions.app(primary).put(KEY, 1));
+  }
+
+  private SimCluster foundFiveNodes() {
     Blueprint one = Blueprint.onePartition();
     var five =
         new Blueprint(
@@ -275,13 +293,12 @@ class RoleChangeScenariosTest extends StandbyScene {
             one.engine(),
             one.scheduler());
     regions = new Regions(regions.world, five, one);
-    SimCluster closed = regions.east;
-    regions.start(closed, Roles::close).await();
-    var placement = closed.map().placements().get(closed.map().partitionOf(KEY.getBytes(UTF_8)));
+    return regions.east;
+  }
 
-    lose(closed, placement.members().stream().map(closed::withId).toList());
-
-    assertRefusesWrites(regions.app(closed));
+  private void loseTheKeysNodes(SimCluster cluster) {
+    var placement = cluster.map().placements().get(cluster.map().partitionOf(KEY.getBytes(UTF_8)));
+    lose(cluster, placement.members().stream().map(cluster::withId).toList());
   }
 
   @Scenario
@@ -298,16 +315,43 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void aClusterThatLostEveryCopyKeepsItsRole() {
+  void aClusterThatLostEveryCopyIsClosedWhateverItsRoleWas() {
     regions.start(east, west, Roles::mark).await();
-    regions.start(east, Roles::close).await();
-    pass(3000); // The nodes note their gates.
 
     lose(east, east.members());
     lose(west, west.members());
 
-    assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED);
+    assertRefusesWrites(inEast);
+    assertRefusesWrites(inWest);
+    regions.start(east, Roles::open).await();
+    done(inEast.put(KEY, 1));
+    markAndMirror();
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+  }
+
+  @Scenario
+  void aStandbyThatKeepsOneCopyThroughALossStaysAStandby() {
+    markAndMirror().kill();
+    pass(1000);
+
+    lose(west, west.members().subList(0, 2));
+
     assertThat(survey(west).gate().role()).isEqualTo(Role.STANDBY);
+  }
+
+  @Scenario
+  void aMirrorThatSleptThroughALossDoesNotUndoTheOpeningAfterIt() {
+    markAndMirror().kill();
+    regions.start(east, west, Roles::resync).await();
+    Job mirror = mirror();
+    mirror.loop.pause();
+    lose(west, west.members());
+    regions.start(west, Roles::open).await();
+
+    mirror.loop.resume();
+
+    assertThat(mirror.refusal()).contains("is a primary");
+    done(inWest.put(KEY, 1));
   }
 
   @Scenario
@@ -335,9 +379,8 @@ class RoleChangeScenariosTest extends StandbyScene {
     assertRefusesWrites(inWest);
   }
 
-  /** A limit: the disks that are left are those of a cluster on which no command ever ran. */
   @Scenario
-  void aFirstRoleOutlastsEveryDiskThatKnewOfIt() throws Exception {
+  void aFirstRoleOutlastsEveryDiskThatKnewOfIt() {
     List<SimNode> aware = List.of(east.withId(1), east.withId(2));
     east.withId(3).crash();
     Runnable forget = copy(aware.stream().map(node -> node.disks().getFirst()));
@@ -348,8 +391,7 @@ class RoleChangeScenariosTest extends StandbyScene {
 
     lose(east, aware);
 
-    KnownBug.expectFailure(
-        "PRIMARY", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED));
+    assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED);
   }
 
   @Scenario
@@ -404,15 +446,27 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void forcedCopiesOfAClusterThatNeverHadARoleTakeWrites() {
+  void forcedCopiesOfAClusterThatNeverHadARoleTakeWritesOnceOpened() {
     adoptByForce(copyTheSource());
 
-    assertThat(survey(east).gate()).isEqualTo(WriteGate.FIRST);
+    assertRefusesWrites(inEast);
+    regions.start(east, Roles::open).await();
+    done(inEast.put(KEY, 1));
   }
 
-  /** A limit: the copies are those of the scenario above. */
   @Scenario
-  void forcedCopiesFromBeforeTheFirstMirrorOpenNoSecondPrimary() throws Exception {
+  void forcedCopiesThatWereMadeWhileANodeWasSealedOutAreClosedToo() {
+    List<SimNode> nodes = east.members();
+    nodes.getLast().crash();
+    regions.world.await(() -> nodes.get(0).isSealed() && nodes.get(1).isSealed());
+
+    adoptByForce(copyTheSource());
+
+    assertRefusesWrites(inEast);
+  }
+
+  @Scenario
+  void forcedCopiesFromBeforeTheFirstMirrorOpenNoSecondPrimary() {
     Runnable putBack = copyTheSource();
     Job mirror = markAndMirror();
     swap(east, west).await();
@@ -420,8 +474,7 @@ class RoleChangeScenariosTest extends StandbyScene {
 
     adoptByForce(putBack);
 
-    KnownBug.expectFailure(
-        "PRIMARY", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED));
+    assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED);
   }
 
   @Scenario
@@ -430,6 +483,7 @@ class RoleChangeScenariosTest extends StandbyScene {
     pass(1000);
     SimNode late = east.withId(3);
     SimNode[] others = {east.withId(1), east.withId(2)};
+    others[1].setClockErrorMillis(50); // So that the copies give the loss different marks.
     startByForce(copyTheSource());
     Gate toOthers = new Gate(east, Gate.body(Body.Listing.class)).to((Object[]) others);
     // It pulls from each peer twice: versions, and then values. The last answer is held up.

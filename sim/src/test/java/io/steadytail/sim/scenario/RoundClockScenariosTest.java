@@ -11,6 +11,7 @@ import io.steadytail.sim.history.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.RepeatedTest;
 
 /** A round that needs the time waits for the third promise, if the first two leave it open (R7). */
 class RoundClockScenariosTest extends RoundScene {
@@ -29,7 +30,8 @@ class RoundClockScenariosTest extends RoundScene {
         .isBetween(1500L, 2100L);
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aValueThatOnlyTheFastClockCallsExpiredHoldsUpNoWrite() {
     Write append = holdAppend(a);
     Operation put = saved(client.put(KEY, 20, new Expiry.After(5000), PATIENT, NOTHING));
@@ -90,7 +92,8 @@ class RoundClockScenariosTest extends RoundScene {
   }
 
   /** Its read was before the time, and its round is after it. */
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aFixedTimeThatHasEndedTheBaseAlsoEndsALifeThatTheRequestGives() {
     long at = cluster.world().wallMillis() + 400;
     saved(client.put(KEY, 30, new Expiry.At(at), PATIENT, NOTHING));
@@ -103,7 +106,8 @@ class RoundClockScenariosTest extends RoundScene {
     assertEveryPairReads(append.bytes());
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void soDoesOneThatHasComeBeforeTheBaseButIsNotYetProved() {
     long at = cluster.world().wallMillis() + 400;
     Write append = holdAppendsAround(at);

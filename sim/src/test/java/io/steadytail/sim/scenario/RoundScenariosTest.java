@@ -12,6 +12,7 @@ import io.steadytail.sim.history.Operation;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
 
 /** A conditional write is applied once, on the newest value, whoever fails meanwhile (C1 to C7). */
 class RoundScenariosTest extends RoundScene {
@@ -192,7 +193,8 @@ class RoundScenariosTest extends RoundScene {
     assertEveryPairReads(first + suffix.length);
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aRepeatGetsTheLargeValueThatItsRequestTook() {
     putBytes();
     stopRepair();
@@ -206,7 +208,9 @@ class RoundScenariosTest extends RoundScene {
     assertThat(saved(take.operation()).found().value()).hasSize(lengthOf(large));
   }
 
-  @Scenario("model: no_mark")
+  /** From model: no_mark. */
+  @BothWays
+  @RepeatedTest(10)
   void aRepeatWhoseReceiptWasDroppedIsRefused() {
     stopRepair();
     int bytes = putBytes();
@@ -281,7 +285,7 @@ class RoundScenariosTest extends RoundScene {
     putBytes();
     Write append = holdAppend(a);
     Gate slow = stop(COMMIT).to(b);
-    c.crash();
+    c.cutPower();
     pass(130);
     append.release();
     slow.awaitCatch();
@@ -296,7 +300,8 @@ class RoundScenariosTest extends RoundScene {
     assertThat(append.operation().hasEnded()).isFalse();
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void manyCoordinatorsOfOneKeyShareRounds() {
     saved(client.put(KEY, 1, Expiry.NEVER, PATIENT, NOTHING));
     List<Write> appends = Stream.generate(() -> holdAppend(a)).limit(12).toList();
@@ -306,7 +311,8 @@ class RoundScenariosTest extends RoundScene {
     assertThat(a.count(Event.ROUNDS)).isLessThan(appends.size());
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void theLargestValueIsChangedAndSurvivesARebuild() {
     int bytes = Limits.MAX_CHANGED_VALUE_BYTES - 100;
     saved(client.put(KEY, bytes, new Expiry.After(3_600_000), PATIENT, NOTHING));

@@ -3,6 +3,7 @@ package io.steadytail.sim.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Records;
@@ -15,6 +16,7 @@ import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Ballot.Stage;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.ChainMessage;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
@@ -38,10 +40,14 @@ abstract class RoundScene extends Scene {
   static final Predicate<Message> PROPOSAL = accept(Stage.PROPOSAL);
   static final Predicate<Message> COMMIT = Gate.body(Body.Commit.class);
   static final Predicate<Message> VOTED = Gate.body(Body.Voted.class);
-  static final Predicate<Message> STEP = Gate.body(Body.Step.class);
+  static final Predicate<Message> STEP =
+      Gate.body(Body.Step.class).or(Gate.chain(ChainMessage.Call.class));
+  static final Predicate<Message> OFFER = Gate.chain(ChainMessage.Offer.class);
+  static final Predicate<Message> SECONDED = Gate.chain(ChainMessage.Seconded.class);
+  static final Predicate<Message> DECIDED = Gate.chain(ChainMessage.Decided.class);
 
   /** A conditional write that only one replica is asked to propose. */
-  record Write(SimClient client, Operation operation, int bytes, Gate gate) {
+  record Write(SimClient client, Operation operation, int bytes, Gate gate, Gate onlyTo) {
     Write release() {
       gate.deliver();
       return this;
@@ -51,6 +57,11 @@ abstract class RoundScene extends Scene {
   @Override
   Blueprint blueprint() {
     return retryingEverySecond();
+  }
+
+  @Override
+  boolean runsRounds() {
+    return true;
   }
 
   /** A, B and C are then in the order in which coordinators try them. */
@@ -85,12 +96,30 @@ abstract class RoundScene extends Scene {
       SimNode proposer,
       Function<SimClient, Command> command,
       Function<Command, List<Command>> request) {
-    SimClient writer = newClient();
-    stop(Request.Change.class).from(writer).to(allBut(proposer));
+    return hold(newClient(), proposer, command, request);
+  }
+
+  /** Its client reads the key first even in an upgraded cluster, as release 0.5.0 does. */
+  Write holdAppendAfterARead(SimNode proposer) {
+    SimClient old = cluster.newClient(CoordinatorSettings.defaults(), false);
+    await(old::hasMap);
+    return hold(
+        old,
+        proposer,
+        writer -> new Command.Append(writer.newValue(KEY, 20)),
+        RoundScene::afterARead);
+  }
+
+  private Write hold(
+      SimClient writer,
+      SimNode proposer,
+      Function<SimClient, Command> command,
+      Function<Command, List<Command>> request) {
+    Gate others = stop(Request.Change.class).from(writer).to(allBut(proposer));
     Gate gate = stop(Request.Change.class).from(writer).to(proposer);
     Command made = command.apply(writer);
     Operation operation = writer.change(KEY, request.apply(made), PATIENT, NOTHING);
-    return new Write(writer, operation, made.bytes(), gate.awaitCatch());
+    return new Write(writer, operation, made.bytes(), gate.awaitCatch(), others);
   }
 
   Write holdAppend(SimNode proposer) {

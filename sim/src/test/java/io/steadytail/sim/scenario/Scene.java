@@ -21,6 +21,7 @@ import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimDisk;
+import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +35,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * The stage for a scripted history: one partition on nodes A, B and C.
@@ -60,6 +63,11 @@ abstract class Scene {
     return Blueprint.onePartition();
   }
 
+  /** Whether the cluster is founded by the release before, and so runs rounds. */
+  boolean runsRounds() {
+    return false;
+  }
+
   /** One partition, whose replicas wait a whole second before they try again. */
   static Blueprint retryingEverySecond() {
     Blueprint usual = Blueprint.onePartition();
@@ -84,14 +92,30 @@ abstract class Scene {
         usual.scheduler());
   }
 
+  private Method method;
+
+  @RegisterExtension
+  final BeforeEachCallback noteTheMethod = context -> method = context.getRequiredTestMethod();
+
   @BeforeEach
   void found(RepetitionInfo repetition) {
-    cluster = new SimCluster(repetition.getCurrentRepetition(), blueprint());
+    int seed = repetition.getCurrentRepetition();
+    int half = repetition.getTotalRepetitions() / 2;
+    boolean isBothWays = method.isAnnotationPresent(BothWays.class);
+    boolean variesSnapshots = method.isAnnotationPresent(AlsoWithoutSnapshots.class);
+    boolean isRepeat = (isBothWays || variesSnapshots) && seed > half;
+    cluster = new SimCluster(isRepeat ? seed - half : seed, blueprint());
+    if (isBothWays ? !isRepeat : method.isAnnotationPresent(InRounds.class) || runsRounds()) {
+      cluster.releases().beginWithThePrevious();
+    }
     cluster.found();
     a = cluster.members().get(0);
     b = cluster.members().get(1);
     c = cluster.members().get(2);
     client = newClient();
+    if (variesSnapshots && !isRepeat) {
+      cluster.ruleOutSnapshots();
+    }
   }
 
   @AfterEach
@@ -204,6 +228,7 @@ abstract class Scene {
 
   /** Puts a new value, and returns its name. */
   String put(String key) {
+    awaitOpen();
     return saved(startPut(client, key)).value();
   }
 
@@ -279,6 +304,11 @@ abstract class Scene {
   void awaitWhole(SimNode... nodes) {
     await(() -> Arrays.stream(nodes).allMatch(SimNode::isWhole));
     pass(5);
+  }
+
+  /** After a loss, writes are refused until the operator's {@code standby open} has ended. */
+  void awaitOpen() {
+    await(() -> !cluster.operator().isOpening());
   }
 
   void awaitSeal(SimNode one, SimNode other) {

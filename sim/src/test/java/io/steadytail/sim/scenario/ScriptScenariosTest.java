@@ -35,10 +35,11 @@ class ScriptScenariosTest extends RoundScene {
             });
   }
 
-  @RepeatedTest(3)
+  @BothWays
+  @RepeatedTest(6)
   void scriptsThroughManyCoordinatorsShareRoundsAndEachAppliesOnce() {
     int bytes = putBytes();
-    AtomicInteger proposals = count(PROPOSAL, a, b);
+    AtomicInteger proposals = count(PROPOSAL.or(DECIDED), a, b);
     appendAtOnce(Stream.generate(this::newClient).limit(CLIENTS).toList());
     assertThat(proposals.get()).isLessThanOrEqualTo(2 * CLIENTS);
     assertEveryPairReads(bytes + bytesSaved());
@@ -84,9 +85,9 @@ class ScriptScenariosTest extends RoundScene {
   }
 
   @RepeatedTest(3)
-  void aScriptThatChangesNothingNeedsNoRound() {
+  void aScriptThatChangesNothingNeedsNoProposal() {
     int bytes = putBytes();
-    AtomicInteger prepares = count(PREPARE, a, b);
+    AtomicInteger proposals = count(PROPOSAL, a, b);
     SimClient client = newClient();
     List<Operation> looks = new ArrayList<>();
     for (int call = 0; call < CALLS; call++) {
@@ -97,7 +98,7 @@ class ScriptScenariosTest extends RoundScene {
         .filteredOn(look -> look.result() == Result.OK)
         .isNotEmpty()
         .allMatch(look -> look.found().valueBytes() == bytes);
-    assertThat(prepares).hasValue(0);
+    assertThat(proposals).hasValue(0);
   }
 
   @RepeatedTest(3)

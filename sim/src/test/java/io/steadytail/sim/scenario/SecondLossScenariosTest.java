@@ -179,6 +179,7 @@ class SecondLossScenariosTest extends Scene {
     wipeShards(a);
     c.start();
     lose(a, b);
+    awaitVoteOrDemand(c);
     cluster.operator().acceptLoss(List.of(a, b));
     awaitWhole(a, b, c);
     assertThat(heard).as("B hears A").isTrue();
@@ -305,6 +306,7 @@ class SecondLossScenariosTest extends Scene {
   }
 
   private void writeConditionally() {
+    awaitOpen();
     var append = new Command.Append(client.newValue(KEY, 30));
     saved(client.change(KEY, List.of(append), PATIENT, NOTHING));
     pass(500);

@@ -221,6 +221,7 @@ class SlowDiskScenariosTest extends Scene {
     c.start();
     assertWaitsAndVouchFor(b, c);
     client = newClient();
+    await(cluster.operator()::isIdle);
     put(KEY);
   }
 

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
 
 /** Rounds end though disks are slow, values are large, or plain writes never pause. */
 class SlowRoundScenariosTest extends RoundScene {
@@ -68,7 +69,8 @@ class SlowRoundScenariosTest extends RoundScene {
         usual.scheduler());
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aLoneRequestHasOneProposerHoweverSlowTheSyncs() {
     saved(client.put(KEY, 20, DISTANT, PATIENT, NOTHING));
     stopRepair();
@@ -79,7 +81,8 @@ class SlowRoundScenariosTest extends RoundScene {
     assertThat(failedRounds()).isZero();
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aProposerThatIsCutOffFromItsPeersIsLeft() {
     putBytes();
     separate(a, b);
@@ -88,7 +91,8 @@ class SlowRoundScenariosTest extends RoundScene {
     saved(append(KEY));
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aBurstOnLargeValuesIsAnsweredOrRefused() {
     List<String> keys = keysOf(40, 300 << 10);
     stopRepair();

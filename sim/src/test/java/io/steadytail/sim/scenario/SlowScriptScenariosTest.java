@@ -23,7 +23,8 @@ class SlowScriptScenariosTest extends RoundScene {
     return super.blueprint().withInterpreter(stalled);
   }
 
-  @RepeatedTest(2)
+  @BothWays
+  @RepeatedTest(4)
   void scriptsThatWaitForLuaHoldUpNoOtherLargeKey() {
     List<String> keys = IntStream.range(0, 3).mapToObj(i -> "{" + KEY + "}" + i).toList();
     keys.forEach(key -> saved(client.change(key, appending(key, 800_000), PATIENT, NOTHING)));

@@ -4,19 +4,47 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
-import io.steadytail.client.standby.Mirror;
-import io.steadytail.client.standby.Roles;
 import io.steadytail.engine.Store;
 import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimConsumer;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.standby.Mirror;
+import io.steadytail.standby.Roles;
+import io.steadytail.testkit.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A life ends on the standby's clocks, and only the source knows whether it was extended (R16). */
+/** Only the source knows whether a life was extended, so a standby ends none (R16). */
 class StandbyExpiryScenariosTest extends StandbyScene {
+  @Scenario
+  void anOverdueValueIsServedByEachPairWithAMillisecondToLive() {
+    copyAShortLifeAndPause();
+    pass(5000);
+
+    for (SimNode away : west.members()) {
+      away.pause();
+      assertThat(done(inWest.watch(KEY)).found().ttlMillis()).isEqualTo(1);
+      away.resume();
+      regions.world.await(() -> west.members().stream().allMatch(SimNode::isWhole));
+    }
+  }
+
+  @Scenario
+  void aStandbyNodeThatIsRebuiltEndsNoLifeEither() {
+    copyAShortLifeAndPause();
+    pass(3000);
+    SimNode wiped = west.members().getFirst();
+    wiped.crash();
+    wiped.disks().stream().skip(1).forEach(SimDisk::wipe);
+    wiped.start();
+    regions.world.await(wiped::isWhole);
+    pass(3000);
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+  }
+
   @Scenario
   void aKeyThatHasExpiredAtTheSourceIsAbsentOnceTheMirrorSaysSo() {
     Job mirror = copyAShortLifeAndPause();
@@ -56,7 +84,7 @@ class StandbyExpiryScenariosTest extends StandbyScene {
     regions.world.await(backup::hasEnded);
 
     assertThat(backup.valueOf("lasting")).isNotNull();
-    assertThat(backup.valueOf(KEY)).isNull();
+    assertThat(backup.valueOf(KEY)).as("the source may have extended it").isNotNull();
   }
 
   @Scenario
@@ -85,7 +113,7 @@ class StandbyExpiryScenariosTest extends StandbyScene {
 
     for (SimNode node : west.members()) {
       assertThat(keys.stream().map(key -> node.storeOf(0).get(0, key.getBytes(UTF_8))))
-          .as("swept without the mirror")
+          .as("deleted by the mirror")
           .allMatch(entry -> entry == null || entry.isTombstone());
     }
     done(inEast.put(KEY, 2));

@@ -7,10 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.feed.FeedEvent;
-import io.steadytail.client.standby.Checkpoint;
-import io.steadytail.client.standby.Roles;
-import io.steadytail.client.standby.Site;
-import io.steadytail.client.standby.Verification;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Records;
 import io.steadytail.protocol.change.Answer;
@@ -28,10 +25,15 @@ import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.ChainMessage;
 import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
+import io.steadytail.sim.cluster.TermHolder;
+import io.steadytail.standby.Checkpoint;
+import io.steadytail.standby.Roles;
+import io.steadytail.standby.Site;
+import io.steadytail.standby.Verification;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +61,7 @@ class StandbyScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void aKeyWhoseLifeIsExtendedStaysInTheStandby() throws Exception {
+  void aKeyWhoseLifeIsExtendedStaysInTheStandby() {
     Job mirror = markAndMirror();
     done(inEast.put(KEY, 1, 0, new Expiry.After(1500)));
     regions.awaitCaughtUp(west);
@@ -68,9 +70,7 @@ class StandbyScenariosTest extends StandbyScene {
     assertThat(done(inWest.get(KEY))).isEqualTo(1);
     pass(2000);
 
-    KnownBug.expectFailure(
-        "never expired",
-        () -> assertThat(done(inWest.get(KEY))).as("never expired at the source").isEqualTo(1));
+    assertThat(done(inWest.get(KEY))).as("never expired at the source").isEqualTo(1);
   }
 
   @Scenario
@@ -105,18 +105,12 @@ class StandbyScenariosTest extends StandbyScene {
     giveHalfAnHour();
     long extendedMillis = regions.world.wallMillis();
     assertThat(done(inWest.get(KEY))).isEqualTo(1);
-    awaitPurge(west);
+    pass(3000);
     return extendedMillis;
   }
 
   private void giveHalfAnHour() {
     done(inEast.change(KEY, new Command.Expire(Life.after(1_800_000), 0, false)));
-  }
-
-  @Scenario
-  void anOlderStandbysDisputedClocksHoldUpNoHashEither() {
-    foundWithAnOlderStandby();
-    aHashWhoseExpiryLiesBetweenTheStandbysClocksIsReplaced();
   }
 
   @Scenario
@@ -242,15 +236,26 @@ class StandbyScenariosTest extends StandbyScene {
 
   @Scenario
   void aReplicaThatMissedThePromotionProposesNothingForAMirror() {
-    foundWithAnOlderStandby();
+    foundInRounds();
+    mirrorThroughAReplicaThatMissedThePromotion();
+  }
+
+  @Scenario
+  void aReplicaThatMissedThePromotionOffersNothingForAMirror() {
+    mirrorThroughAReplicaThatMissedThePromotion();
+  }
+
+  private void mirrorThroughAReplicaThatMissedThePromotion() {
     done(inEast.putHash(KEY, 1));
     Job mirror = markAndMirror();
+    var holder = new TermHolder(west, survey(west).gate().term());
+    byte[] hash = done(inEast.watch(KEY)).found().value();
     SimNode last = west.members().getLast();
     stop(west, FeedMessage.RaiseGates.class).from(mirror);
     Gate toLast = new Gate(west, mirrored(Request.Change.class)).to(last);
     new Gate(west, mirrored(Request.Change.class)).to(west.members().subList(0, 2).toArray());
-    done(inEast.putHash(KEY, 2));
-    pass(1500); // Its attempts now last long enough.
+    holder.send(KEY.getBytes(UTF_8), new Command.Restore(ValueType.HASH, hash, Life.ENDLESS));
+    pass(1500);
     stop(west, FeedMessage.RaiseGates.class).to(last);
     Gate news = new Gate(west, Gate.exchange(call -> !isOfARound(call.body())));
     promote().await();
@@ -324,8 +329,12 @@ class StandbyScenariosTest extends StandbyScene {
 
   @Scenario
   void aKeyThatCannotBeCopiedHoldsUpOnlyTheCheckpoint() {
-    foundWithAnOlderStandby();
-    long writtenMillis = strandADeleteBeforeAHash();
+    done(inEast.putHash(KEY, 1));
+    markAndMirror();
+    Gate stores = stopStoresOfTheKey();
+    done(inEast.putHash(KEY, 2));
+    long writtenMillis = regions.world.wallMillis();
+    pass(4000);
 
     done(inEast.put("other", 3));
     pass(500);
@@ -333,13 +342,12 @@ class StandbyScenariosTest extends StandbyScene {
     assertThat(done(inWest.get("other"))).isEqualTo(3);
     assertThat(((Checkpoint) regions.start(west, Site::checkpoint).await()).asOfMillis())
         .isLessThanOrEqualTo(writtenMillis);
-    west.withId(2).start();
+    stores.lift();
     regions.awaitCaughtUp(west);
     assertThat(done(inWest.get(KEY))).isEqualTo(2);
   }
 
-  /** Returns when the hash was acknowledged. */
-  private long strandADeleteBeforeAHash() {
+  private void strandADeleteBeforeAHash() {
     done(inEast.putHash(KEY, 1));
     Job first = markAndMirror();
     Gate stores = stopStoresOfTheKey();
@@ -349,10 +357,8 @@ class StandbyScenariosTest extends StandbyScene {
     west.withId(2).crash();
     stores.lift();
     done(inEast.putHash(KEY, 2));
-    long writtenMillis = regions.world.wallMillis();
     regions.mirror(east, west);
     pass(4000);
-    return writtenMillis;
   }
 
   @Scenario
@@ -429,6 +435,16 @@ class StandbyScenariosTest extends StandbyScene {
 
   @Scenario
   void aWriteWhoseReservationsWereForgottenIsNotAcknowledgedAfterTheDrain() {
+    east.ruleOutSnapshots(); // Or a leap of the eras would end the write too (S17).
+    assertAForgottenWriteEndsUncertain();
+  }
+
+  @Scenario
+  void aWriteFromBeforeALeapIsNotAcknowledgedAfterTheDrain() {
+    assertAForgottenWriteEndsUncertain();
+  }
+
+  private void assertAForgottenWriteEndsUncertain() {
     markAndMirror();
     Gate stores = stop(east, Request.Write.class);
     var late = inEast.put(KEY, 1);
@@ -474,6 +490,46 @@ class StandbyScenariosTest extends StandbyScene {
 
   @Scenario
   void aConditionalWriteThatHasOnlyItsPromisesIsNotAcknowledgedAfterASwitch() {
+    foundInRounds();
+    confirmAWriteAfterASwitch();
+  }
+
+  @Scenario
+  void aDraftThatIsConfirmedAfterASwitchIsNotOffered() {
+    confirmAWriteAfterASwitch();
+  }
+
+  @Scenario
+  void anOfferThatArrivesAfterTheClosingIsNotSeconded() {
+    pass(200);
+    Gate offers = new Gate(east, Gate.chain(ChainMessage.Offer.class));
+    var _ = inEast.putHash(KEY, 2);
+    offers.awaitCatch();
+    regions.start(east, Roles::close).await();
+
+    offers.deliver();
+    pass(100);
+
+    assertThat(done(inEast.get(KEY))).isEqualTo(Regions.ABSENT);
+  }
+
+  @Scenario
+  void aSwitchCarriesOverAnEntryThatWasSecondedBeforeTheClosing() {
+    done(inEast.putHash(KEY, 1));
+    markAndMirror();
+    Gate seconded = new Gate(east, Gate.chain(ChainMessage.Seconded.class));
+    var _ = inEast.putHash(KEY, 2);
+    seconded.awaitCatch();
+    Job swap = swap(east, west);
+    pass(300);
+
+    seconded.deliver();
+    swap.await();
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(2);
+  }
+
+  private void confirmAWriteAfterASwitch() {
     done(inEast.putHash(KEY, 1));
     markAndMirror();
     Gate confirmations = stop(east, Request.Confirm.class);
@@ -492,6 +548,7 @@ class StandbyScenariosTest extends StandbyScene {
 
   @Scenario
   void norIsItProposedAfterAClosing() {
+    foundInRounds();
     done(inEast.putHash(KEY, 1));
     pass(200);
     Gate confirmations = stop(east, Request.Confirm.class);
@@ -508,6 +565,7 @@ class StandbyScenariosTest extends StandbyScene {
 
   @Scenario
   void aProposalThatArrivesAfterTheClosingGetsNoVote() {
+    foundInRounds();
     pass(200);
     Gate proposals = new Gate(east, Gate.body(Body.Accept.class));
     var _ = inEast.putHash(KEY, 2);
@@ -525,6 +583,7 @@ class StandbyScenariosTest extends StandbyScene {
   /** A voter of release 0.4.0 may have accepted it after the closing. */
   @Scenario
   void aProposalWhoseVotesArriveAfterTheClosingIsNotAcknowledged() {
+    foundInRounds();
     done(inEast.putHash(KEY, 1));
     pass(200);
     Gate votes = new Gate(east, Gate.body(Body.Voted.class));

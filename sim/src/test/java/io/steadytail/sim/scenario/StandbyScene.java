@@ -1,16 +1,10 @@
 package io.steadytail.sim.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.client.feed.FeedEvent;
-import io.steadytail.client.feed.Survey;
-import io.steadytail.client.standby.Roles;
-import io.steadytail.client.standby.Switchover;
 import io.steadytail.cluster.join.SpareMap;
-import io.steadytail.core.ClusterVersion;
-import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.Mirrored;
 import io.steadytail.protocol.feed.WriteGate.Role;
@@ -21,8 +15,12 @@ import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.App;
 import io.steadytail.sim.cluster.Regions.Job;
+import io.steadytail.sim.cluster.Releases;
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.standby.Roles;
+import io.steadytail.standby.Survey;
+import io.steadytail.standby.Switchover;
 import io.steadytail.testkit.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -55,12 +53,11 @@ abstract class StandbyScene {
             one.withCluster(one.cluster().withPartitions(ofWest))));
   }
 
-  /** A mirror then copies collections by conditional writes. */
-  void foundWithAnOlderStandby() {
+  /** Both clusters are then of the release before. */
+  void foundInRounds() {
     Blueprint one = Blueprint.onePartition();
-    var older = new VersionRange(ClusterVersion.FIRST, ClusterVersion.FEED);
-    use(new Regions(new SimWorld(regions.world.random().nextLong()), one, one, older));
-    assertThat(west.map().clusterVersion()).isEqualTo(ClusterVersion.FEED);
+    var world = new SimWorld(regions.world.random().nextLong());
+    use(new Regions(world, one, one, Releases.PREVIOUS, Releases.PREVIOUS));
   }
 
   void foundWithAStandbyIndexOf(long bytes) {

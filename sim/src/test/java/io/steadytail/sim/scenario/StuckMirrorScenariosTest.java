@@ -8,7 +8,8 @@ import io.steadytail.engine.Store;
 import io.steadytail.protocol.feed.Mirrored;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.sim.cluster.Regions;
-import io.steadytail.testkit.KnownBug;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimDisk;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,7 +37,33 @@ class StuckMirrorScenariosTest extends StandbyScene {
   }
 
   @RepeatedTest(1)
-  void butNotBehindDozensOfMegabytes() throws Exception {
+  void evenBehindDozensOfMegabytes() {
+    List<String> keys = fillTheStandbyAndBlockTheFeed();
+
+    keys.forEach(key -> done(inEast.delete(key)));
+    pass(10_000);
+
+    assertThat(done(inWest.get(keys.getFirst())))
+        .as("its delete is copied")
+        .isEqualTo(Regions.ABSENT);
+    regions.awaitCaughtUp(west);
+    assertThat(done(inWest.get("large".repeat(60) + 59))).isEqualTo(1);
+  }
+
+  @RepeatedTest(1)
+  void aBlockedMirrorDeletesNothingThatItsSourceHasLost() {
+    List<String> keys = fillTheStandbyAndBlockTheFeed();
+    east.members().forEach(SimNode::crash);
+    east.members().forEach(node -> node.disks().stream().skip(1).forEach(SimDisk::wipe));
+    east.members().forEach(SimNode::start);
+    pass(2000);
+    east.operator().acceptLoss(east.members());
+    pass(10_000);
+
+    assertThat(done(inWest.get(keys.getFirst()))).isEqualTo(1);
+  }
+
+  private List<String> fillTheStandbyAndBlockTheFeed() {
     foundWithAStandbyIndexOf(64 << 10);
     markAndMirror();
     List<String> keys = IntStream.range(0, 300).mapToObj(key -> "long".repeat(60) + key).toList();
@@ -46,16 +73,7 @@ class StuckMirrorScenariosTest extends StandbyScene {
     }
     pass(5000);
     assertThat(done(inWest.get(keys.getFirst()))).isEqualTo(1);
-
-    keys.forEach(key -> done(inEast.delete(key)));
-    pass(10_000);
-
-    KnownBug.expectFailure(
-        "its delete is copied",
-        () ->
-            assertThat(done(inWest.get(keys.getFirst())))
-                .as("its delete is copied")
-                .isEqualTo(Regions.ABSENT));
+    return keys;
   }
 
   @Scenario

@@ -74,7 +74,8 @@ class TypedScenariosTest extends Scene {
   }
 
   /** Their reads all pass, so only the proposer can tell. */
-  @RepeatedTest(4)
+  @BothWays
+  @RepeatedTest(8)
   void ofRacingWritesUnderOneWatchOnlyOneApplies() {
     change(null, ADD);
     int bytes = valueBytes();

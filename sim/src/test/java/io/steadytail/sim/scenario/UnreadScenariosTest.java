@@ -3,13 +3,13 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
-import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.history.Operation;
 import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
 
 /** A round's promises stand in for a request's read only where they show as much (C12). */
 class UnreadScenariosTest extends RoundScene {
@@ -41,7 +41,8 @@ class UnreadScenariosTest extends RoundScene {
     assertThat(foundBy(append)).isPositive();
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void itWaitsForAFailedWriteThatNeitherPromiseHolds() {
     putOnAllThree();
     Gate repair = stopRepair();
@@ -70,7 +71,9 @@ class UnreadScenariosTest extends RoundScene {
     assertThat(recordOn(a)).isNull();
   }
 
-  @Scenario("model: any_mark")
+  /** From model: any_mark. */
+  @BothWays
+  @RepeatedTest(10)
   void aCopyThatArrivesAfterItsReceiptWasDroppedIsNotAppliedAgain() {
     int bytes = putOnAllThree();
     stopRepair();
@@ -96,13 +99,12 @@ class UnreadScenariosTest extends RoundScene {
   }
 
   @Scenario
-  void oneThatChangesNothingLeavesTheVersionAlone() {
+  void oneThatChangesNothingLeavesNoRecord() {
     putOnAllThree();
-    Version before = entryOn(a, KEY).version();
     saved(client.change(KEY, List.of(new Command.Add(1)), PATIENT, NOTHING));
     pass(20);
 
-    assertThat(entryOn(a, KEY).version()).isEqualTo(before);
+    assertThat(recordOn(a)).isNull();
   }
 
   private int putOnAllThree() {

@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.replica.ShardStatus.Stage;
@@ -207,6 +208,44 @@ class UnwitnessedRestartScenariosTest extends Scene {
     return apart;
   }
 
+  /** C's seal is in escrow, so A may take B back in a term that C never reserved. */
+  @Scenario
+  void aSnapshotOfAStoppedNodeThatCameBackThroughAnEscrow() {
+    stopBUnderAnEscrow();
+    Snapshot old = dataOf(b).snapshot();
+    loseAWriteOfTheNextTerm(b, old);
+  }
+
+  @Scenario
+  void aSnapshotOfTheSurvivorThatTookItBack() {
+    stopBUnderAnEscrow();
+    Snapshot old = dataOf(a).snapshot();
+    loseAWriteOfTheNextTerm(a, old);
+  }
+
+  private void stopBUnderAnEscrow() {
+    SimNode witness = cluster.addNode();
+    await(witness::hasStarted);
+    awaitStatus(ClusterStatus::balanced);
+    put(KEY);
+    b.stop();
+    await(() -> !b.isRunning());
+    pass(50);
+  }
+
+  private void loseAWriteOfTheNextTerm(SimNode restored, Snapshot old) {
+    Gate apart = stop(PeerMessage.class).across(c);
+    b.start();
+    awaitWhole(b);
+    putMissing(c, KEY);
+    List.of(a, b).forEach(SimNode::crash);
+    dataOf(restored == a ? b : a).wipeAllBut(SpareMap.FILE);
+    dataOf(restored).rollBack(old);
+    apart.lift();
+    List.of(a, b).forEach(SimNode::start);
+    assertWaitsAndAccept(restored);
+  }
+
   private void loseAWriteOfAAndB(Snapshot ofB) {
     putMissing(c, KEY);
     List.of(a, b).forEach(SimNode::crash);
@@ -215,18 +254,22 @@ class UnwitnessedRestartScenariosTest extends Scene {
   }
 
   private void assertBWaitsAndAccept() {
-    awaitVoteOrDemand(b);
+    assertWaitsAndAccept(b);
+  }
+
+  private void assertWaitsAndAccept(SimNode restored) {
+    awaitVoteOrDemand(restored);
     pass(1000);
-    assertThat(b.behind())
+    assertThat(restored.behind())
         .as("the snapshot's state")
         .singleElement()
         .matches(copy -> copy.stage() == Stage.WAITING_FOR_OPERATOR && !copy.voting());
-    assertRefused(tryRead(b, c, KEY));
+    assertRefused(tryRead(restored, c, KEY));
     cluster.history().excuseLoss(KEY);
     cluster
         .operator()
-        .acceptLoss(b.behind().getFirst().nodes().stream().map(cluster::withId).toList());
-    awaitWhole(b, c);
+        .acceptLoss(restored.behind().getFirst().nodes().stream().map(cluster::withId).toList());
+    awaitWhole(restored, c);
     await(() -> c.storeOf(0).replication().lossMark(0) > 0);
   }
 }

@@ -3,8 +3,9 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.ClusterVersion;
-import io.steadytail.core.VersionRange;
+import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimClient.Watching;
@@ -13,15 +14,17 @@ import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
 
-/** A loss takes the append that a client watches, and the next append gets the same version. */
+/** A loss takes the append that a client watches, and the next append may get its version. */
 class WatchAcrossLossScenariosTest extends RoundScene {
   private static final String NOTHING_RAN = "nothing ran under the watch";
 
   /** Not every two of them end in the same era. */
   private static final int ADOPTIONS = 4;
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void anAcceptedLossEndsTheWatch() {
     put(KEY);
     pass(500);
@@ -31,14 +34,15 @@ class WatchAcrossLossScenariosTest extends RoundScene {
 
     List.of(a, b).forEach(this::wipeShards);
     c.start();
-    List.of(a, b).forEach(this::awaitVoteOrDemand);
+    List.of(a, b, c).forEach(this::awaitVoteOrDemand);
     cluster.operator().acceptLoss(List.of(a, b));
     awaitWhole(a, b, c);
 
     assertNoticesTheNextAppend(watching);
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void soDoOldCopiesThatAreAdoptedByForce() {
     List<Snapshot> copies = putAndCopy();
     Watching watching = appendAndWatch();
@@ -48,26 +52,32 @@ class WatchAcrossLossScenariosTest extends RoundScene {
     assertNoticesTheNextAppend(watching);
   }
 
-  /** Its links carry no digests of losses, so only the eras tell. */
-  @Scenario
-  void alsoForAClientOfThePreviousRelease() {
-    cluster
-        .network()
-        .setVersions("client2", new VersionRange(ClusterVersion.OLDEST, ClusterVersion.FEED));
-    client = newClient();
-    assertThat(client.name()).isEqualTo("client2");
-    alsoAfterAnEarlierAdoption();
+  /** Only the eras tell then. An application can make such a watch. */
+  @BothWays
+  @RepeatedTest(10)
+  void aWatchThatNamesNoLossesIsEndedByTheShortestLeapOfTheEras() {
+    adopt(putAndCopy());
+    List<Snapshot> copies = putAndCopy();
+    Watching whole = appendAndWatch();
+    Watch watch = whole.watch();
+
+    adopt(copies);
+
+    assertNoticesTheNextAppend(
+        new Watching(whole.read(), new Watch(watch.version(), watch.exists(), watch.era())));
   }
 
   /** This loss brings the shortest leap. */
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void alsoAfterAnEarlierAdoption() {
     adopt(putAndCopy());
 
     soDoOldCopiesThatAreAdoptedByForce();
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void orIfTheSameCopiesAreAdoptedTwice() {
     List<Snapshot> copies = putAndCopy();
     List<Watching> earlier = new ArrayList<>();
@@ -81,14 +91,16 @@ class WatchAcrossLossScenariosTest extends RoundScene {
   }
 
   /** The adoptions then have the same mark too. */
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void evenAfterALossThatTheMapCounted() {
     anAcceptedLossEndsTheWatch();
     orIfTheSameCopiesAreAdoptedTwice();
   }
 
   /** Only the proposer can then tell. */
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void orWhileTheTransactionIsOnItsWay() {
     List<Snapshot> copies = putAndCopy();
     for (int i = 0; i < ADOPTIONS / 2; i++) {
@@ -99,7 +111,7 @@ class WatchAcrossLossScenariosTest extends RoundScene {
       Operation transaction = watcher.change(KEY, watching, anAppend(), PATIENT, NOTHING);
       held.awaitCatch();
       adopt(copies);
-      assertThat(appendAndWatch().watch().version()).isEqualTo(watching.watch().version());
+      appendOverTheLostVersion(watching);
       int bytes = lengthRead(a, b);
       held.deliver();
       finish(transaction);
@@ -109,7 +121,8 @@ class WatchAcrossLossScenariosTest extends RoundScene {
   }
 
   /** Each replica may have made its own record of the loss. */
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void aWatchThatBeginsAfterALossHoldsWhicheverReplicasAreAsked() {
     adopt(putAndCopy());
     for (SimNode unseenByTheRead : List.of(a, b, c)) {
@@ -144,6 +157,7 @@ class WatchAcrossLossScenariosTest extends RoundScene {
   }
 
   private Watching appendAndWatch() {
+    awaitOpen();
     saved(client.change(KEY, anAppend(), PATIENT, NOTHING));
     List<Watching> begun = new ArrayList<>();
     saved(client.watch(KEY, PATIENT, begun::add));
@@ -155,9 +169,17 @@ class WatchAcrossLossScenariosTest extends RoundScene {
   }
 
   private void assertNoticesTheNextAppend(Watching watching) {
-    assertThat(appendAndWatch().watch().version()).isEqualTo(watching.watch().version());
+    appendOverTheLostVersion(watching);
     assertEnded(watching);
     startTheHistoryAnew();
+  }
+
+  /** A chain's result has that version only if the eras recur too (S17). */
+  private void appendOverTheLostVersion(Watching lost) {
+    Version next = appendAndWatch().watch().version();
+    if (cluster.map().clusterVersion() < ClusterVersion.RELEASE_0_6) {
+      assertThat(next).isEqualTo(lost.watch().version());
+    }
   }
 
   private void assertEnded(Watching watching) {

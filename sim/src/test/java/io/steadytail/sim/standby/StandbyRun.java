@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.RefusedException;
-import io.steadytail.client.standby.Roles;
-import io.steadytail.client.standby.Switchover;
-import io.steadytail.client.standby.Verification;
 import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.standby.Roles;
+import io.steadytail.standby.Switchover;
+import io.steadytail.standby.Verification;
 import io.steadytail.testkit.SimWorld;
 import io.steadytail.testkit.Weather;
 import java.time.Duration;
@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * One seed: writers and readers, while nodes on both sides and mirrors fail, mirrors overlap, and
@@ -32,6 +33,9 @@ import java.util.random.RandomGenerator;
 final class StandbyRun {
   private static final int KEYS = 10;
   private static final int MOST_NODES = 5;
+
+  /** Of one switch. Each repeat needs two faults that overlap, at the very end of a try. */
+  private static final int MOST_REPEATS = 2;
 
   /** What else happens. */
   enum Mode {
@@ -47,10 +51,12 @@ final class StandbyRun {
   private final Regions regions;
   private final Mode mode;
   private final Promotions promotions;
+  private final MissedPurges missedPurges;
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<Regions.Job> mirrors = new ArrayList<>();
   private final Map<SimCluster, Regions.App> apps = new LinkedHashMap<>();
   private final Set<Object> disturbed = new HashSet<>();
+  private final Set<SimNode> wiped = new HashSet<>();
   private SimCluster primary;
   private SimCluster standby;
   private boolean switching;
@@ -58,12 +64,16 @@ final class StandbyRun {
   private boolean writing = true;
   private int writesUnderWay;
 
+  /** Those that are down, paused or cut. {@code disturbed} has the peers of a wiped node too. */
+  private final List<Object> faulty = new ArrayList<>();
+
   /** Whether the standby may still hold what a drill wrote. */
   private boolean drilled;
 
   private boolean stormy = true;
   private int writers = KEYS;
   private int switches;
+  private long nextLookNanos;
 
   StandbyRun(long seed, Mode mode) {
     this.mode = mode;
@@ -73,6 +83,7 @@ final class StandbyRun {
     primary = regions.east;
     standby = regions.west;
     promotions = new Promotions(regions, random, ledgers, apps);
+    missedPurges = new MissedPurges(regions, wiped::contains);
   }
 
   /** Returns how often the two swapped roles. */
@@ -83,6 +94,7 @@ final class StandbyRun {
       apps.put(cluster, regions.app(cluster));
       apps.get(cluster).timeout = Duration.ofMillis(300);
       cluster.network().setWeather(weather());
+      missedPurges.watch(cluster);
     }
     for (int i = 0; i < KEYS; i++) {
       var ledger = new Ledger("key" + i);
@@ -100,11 +112,13 @@ final class StandbyRun {
     }
     for (int round = 0; round < 2; round++) {
       world.runFor(Duration.ofSeconds(3));
+      missedPurges.goOn(primary, standby);
       if (mode == Mode.PROMOTIONS) {
         failOver();
         world.runFor(Duration.ofMillis(random.nextInt(2000)));
       }
       trySwitch();
+      missedPurges.goOn(primary, standby);
     }
     world.runFor(Duration.ofSeconds(2));
     stormy = false;
@@ -122,6 +136,7 @@ final class StandbyRun {
             apps.keySet().stream()
                 .flatMap(each -> each.members().stream())
                 .allMatch(SimNode::isWhole));
+    missedPurges.goOn(primary, standby);
     world.runFor(Duration.ofSeconds(4)); // Failed writes spread, and brief values expire.
     regions.awaitCaughtUp(standby);
     for (Ledger ledger : ledgers) {
@@ -148,7 +163,13 @@ final class StandbyRun {
       job.kill();
       job = startSwitch();
     }
-    world.await(job.result::isDone);
+    // It leaves the source closed beside a silent standby, and the operator then runs it again.
+    int repeats = 0;
+    while (endsInAnOutageOfTheStandby(job) && job.refusal().contains("gives no answer")) {
+      assertThat(repeats).as("repeats of one switch").isLessThan(MOST_REPEATS);
+      repeats++;
+      job = startSwitch();
+    }
     if (job.result.isCompletedExceptionally() && job.refusal().contains("came between")) {
       job = regions.finish(this::startSwitch);
     }
@@ -159,6 +180,35 @@ final class StandbyRun {
       swapRoles();
     }
     switching = false;
+  }
+
+  /** Awaits the job. True if it failed within a second of a partition's having no quorum. */
+  private boolean endsInAnOutageOfTheStandby(Regions.Job job) {
+    long[] excusedUntilNanos = {0};
+    world.await(
+        () -> {
+          if (world.nowNanos() >= nextLookNanos) {
+            nextLookNanos = world.nowNanos() + 20_000_000;
+            if (IntStream.range(0, standby.map().placements().size())
+                .anyMatch(this::lacksAQuorum)) {
+              excusedUntilNanos[0] = world.nowNanos() + 1_000_000_000;
+            }
+          }
+          return job.result.isDone();
+        });
+    return job.result.isCompletedExceptionally() && world.nowNanos() < excusedUntilNanos[0];
+  }
+
+  private boolean lacksAQuorum(int partition) {
+    return standby.map().placements().get(partition).voters().stream()
+            .map(standby::withId)
+            .filter(node -> node.hasStarted() && !faulty.contains(node))
+            .filter(
+                node ->
+                    node.behind().stream()
+                        .allMatch(copy -> copy.partition() != partition || copy.voting()))
+            .count()
+        < 2;
   }
 
   /** The mirror may be dead by then, and the standby may have just rejoined after a drill. */
@@ -324,6 +374,7 @@ final class StandbyRun {
     List<SimNode> all = cluster.members();
     if (all.stream().allMatch(each -> each.isWhole() && !disturbed.contains(each))) {
       disturbed.addAll(all);
+      wiped.add(node);
       node.crash();
       node.disks().stream().skip(1).forEach(disk -> disk.wipeAllBut(SpareMap.FILE));
       node.start();
@@ -334,6 +385,7 @@ final class StandbyRun {
   private void releaseOnceWhole(List<SimNode> nodes) {
     if (nodes.stream().allMatch(node -> node.isWhole() || node.isRetired())) {
       nodes.forEach(disturbed::remove);
+      nodes.forEach(wiped::remove);
     } else {
       after(100, () -> releaseOnceWhole(nodes));
     }
@@ -341,12 +393,14 @@ final class StandbyRun {
 
   private void disturb(Object victim, Runnable fault, Runnable undo) {
     if (disturbed.add(victim)) {
+      faulty.add(victim);
       fault.run();
       after(
           1200,
           () -> {
             undo.run();
             disturbed.remove(victim);
+            faulty.remove(victim);
           });
     }
   }

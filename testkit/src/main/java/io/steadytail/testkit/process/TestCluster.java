@@ -3,32 +3,21 @@ package io.steadytail.testkit.process;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Real node processes, driven as a user would through {@code bin/steadytail}. */
 public final class TestCluster implements AutoCloseable {
   public static final String HOST = "127.0.0.1";
 
-  /** Above the ports that the released clusters' maps fix. */
-  private static final int FIRST_PORT = Integer.getInteger("test.port", 10_300);
-
-  private static final int PORT_BLOCKS = 70;
-
-  /** No block is dealt twice, since a stopped cluster's ports look free. */
-  private static final AtomicInteger NEXT_BLOCK = new AtomicInteger();
-
   public final Path dir;
-  public final int port = freePort();
+  public final int port = PortBlocks.next();
 
   /** For a gateway or another server, beside up to nine nodes. */
-  public final int sparePort = port + 9;
+  public final int sparePort = port + PortBlocks.SIZE - 1;
 
   private final Path launcher;
 
@@ -84,6 +73,7 @@ public final class TestCluster implements AutoCloseable {
           return run("status").succeeded();
         });
     awaitHealthy();
+    run("standby", "open").succeeded();
   }
 
   public void awaitHealthy() throws InterruptedException {
@@ -118,7 +108,7 @@ public final class TestCluster implements AutoCloseable {
       ProcessHandle.of(pid(node)).orElseThrow().destroyForcibly();
     }
     for (int node : nodes) {
-      while (!isFree(port + node)) {
+      while (!PortBlocks.isFree(port + node)) {
         Thread.sleep(10);
       }
     }
@@ -154,23 +144,5 @@ public final class TestCluster implements AutoCloseable {
 
   private static Object[] join(Object[] first, Object... rest) {
     return Stream.concat(Arrays.stream(first), Arrays.stream(rest)).toArray();
-  }
-
-  /** Below the ephemeral range, where no outgoing connection takes a stopped node's port. */
-  private static int freePort() {
-    return IntStream.generate(NEXT_BLOCK::getAndIncrement)
-        .takeWhile(block -> block < PORT_BLOCKS)
-        .map(block -> FIRST_PORT + 10 * block)
-        .filter(base -> IntStream.range(base, base + 10).allMatch(TestCluster::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 }

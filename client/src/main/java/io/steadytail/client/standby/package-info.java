@@ -1,5 +1,0 @@
-/** A standby cluster: the mirror that feeds it, and the changes of role. All run on one loop. */
-@NullMarked
-package io.steadytail.client.standby;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,29 @@
+# Unfinished work for 0.6.0
+
+None of this is in the product. Each line of commits is kept in the history, from its base to its head. To go on with one, run `git rebase --onto main BASE HEAD`.
+The page that a row names is in its commits, and says what is left.
+
+| Work | Base | Head | State |
+|---|---|---|---|
+| Any loop answers a read (`shared-votes.md`) | 3092d5af | 66a0969c | No gain in the benchmark. Reads wait behind writes, which wait for the disk. Its trials end at 94c5c84c and 3f928128 |
+| Pass a Redis command on before a turn's replies | f0378d6c | d0b84049 | A read takes 28% less time inside a node, but [no higher rate held](redis-generator.md). Its trials end at 9dc2345c |
+| Rarer collections of garbage | c05b18d6 | eecbbef0 | They are a fifth rarer, and copy half as much. No gain in the tail is shown |
+
+## Not begun
+
+- Relaying hot keys through a few nodes, and bringing cluster clients back to a restarted node.
+- Keeping transactions whole in the change feed, backups and a standby.
+- Lists, and fields that expire.
+- Rights and quotas by prefix, restoring one prefix, and the Go and PHP clients.
+- Health judged by finished work, nodes of 100 million keys, 300 and 1,000 nodes under load, and a Helm chart.
+- Deleting the rounds that the chain replaces. A cluster needs them until it has finished its upgrade from 0.5.0.
+
+## Tests to make stricter
+
+A reviewer (a model) read the edits that came with the chain, pages, transactions and the rule for overload. It found no regression that they hide, but these are looser than before.
+
+- Five scenarios of a lost switch or half a transaction run only with `snapshots = never`.
+- More breaks are known misses than the eight of 0.5.0. `grep '^missed' sim/teeth/*.txt` lists them.
+- `StallsTest` tries a busy key only with chains, and no longer with rounds, where it was expected to fail.
+- `AgainstRedisTest` waits 30 s for `KEYS`, where it waited 2. No measurement shows the need.
+- No test of real processes puts a full load on a gateway that has not warmed up.
