@@ -579,32 +579,33 @@ class SteadytailClientTest {
 
   @Test
   void aBlockingCallEndsThoughTheHeapStaysFull() throws Exception {
-    assertThat(hoard(/* blocks= */ true)).isEqualTo(Hoarder.ENDED);
+    assertThat(hoard(/* blocks= */ true, "-Xmx32m -XX:+UseSerialGC")).isEqualTo(Hoarder.ENDED);
   }
 
   @Test
   void aFutureEndsThoughTheHeapStaysFull() throws Exception {
-    int status = hoard(/* blocks= */ false);
+    // The bug shows only while no memory is freed, and this collector never frees any.
+    String heap = "-Xmx256m -XX:+UnlockExperimentalVMOptions -XX:+UseEpsilonGC -XX:-UseTLAB";
+    int status = hoard(/* blocks= */ false, heap + " -XX:-ExitOnOutOfMemoryError");
 
     assertThat(status).isIn(Hoarder.ENDED, Hoarder.STILL_OPEN);
     KnownBug.expectFailure(
         "the future ends", () -> assertThat(status).as("the future ends").isEqualTo(Hoarder.ENDED));
   }
 
-  private int hoard(boolean blocks) throws Exception {
-    Process application =
+  private int hoard(boolean blocks, String heap) throws Exception {
+    ProcessBuilder builder =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
-                "-Xmx32m",
-                "-XX:+UseSerialGC",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Hoarder.class.getName(),
                 "127.0.0.1:" + listeners.getFirst().port(),
                 String.valueOf(blocks))
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start();
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+    builder.command().addAll(1, List.of(heap.split(" ", -1)));
+    Process application = builder.start();
     try {
       assertThat(application.onExit()).succeedsWithin(PATIENCE.multipliedBy(2));
       return application.exitValue();

@@ -1,15 +1,19 @@
 package io.steadytail.compat;
 
 import static io.steadytail.testkit.process.Shell.eventually;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.lettuce.core.event.command.CommandFailedEvent;
+import io.lettuce.core.event.command.CommandListener;
 import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,6 +32,7 @@ import org.springframework.data.redis.core.StringRedisTemplate;
 /** What frameworks make of a refusal, at their defaults and with the manual's settings. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class FrameworksInAnOutageTest {
+  private final Semaphore failedCommands = new Semaphore(0);
   private TestCluster cluster;
   private LettuceConnectionFactory connections;
   private StringRedisTemplate redis;
@@ -37,6 +42,15 @@ class FrameworksInAnOutageTest {
     cluster = TestCluster.started(dir, 3);
     connections = new LettuceConnectionFactory(TestCluster.HOST, cluster.port);
     connections.start();
+    connections
+        .getRequiredNativeClient()
+        .addListener(
+            new CommandListener() {
+              @Override
+              public void commandFailed(CommandFailedEvent event) {
+                failedCommands.release();
+              }
+            });
     redis = new StringRedisTemplate(connections);
   }
 
@@ -58,8 +72,9 @@ class FrameworksInAnOutageTest {
     eventually(() -> usual.putIfAbsent("k", "old"));
     Throwable told;
     try (var _ = Outage.begin(cluster)) {
+      failedCommands.drainPermits();
       told = catchThrowable(() -> usual.evict("k"));
-      // Twice, so that the eviction in the background has surely had its answer too.
+      assertThat(failedCommands.tryAcquire(1, MINUTES)).as("the eviction was refused").isTrue();
       for (int i = 0; i < 2; i++) {
         assertThatThrownBy(() -> immediate.evict("k")).hasStackTraceContaining("REFUSED");
       }

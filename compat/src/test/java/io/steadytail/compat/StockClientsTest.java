@@ -1,6 +1,7 @@
 package io.steadytail.compat;
 
 import static io.steadytail.testkit.process.Shell.eventually;
+import static io.steadytail.testkit.process.TestCluster.SHARD_PORT_STEP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -40,7 +41,6 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(OrderAnnotation.class)
 class StockClientsTest {
   private static final int SHARDS = 2;
-  private static final int SHARD_PORT_STEP = 4;
   private static final Duration REFRESH = Duration.ofSeconds(1);
 
   private record Client(String name, boolean cluster, Driver driver) {
@@ -83,6 +83,9 @@ class StockClientsTest {
     idle.driver.call("churn", idle.keys());
     add("jedis", "gateway", JedisDriver.open(false, cluster.sparePort));
     add("lettuce", "gateway", LettuceDriver.open(true, cluster.sparePort));
+    assertThat(Shell.call("ss", "-Hltnp", "sport", "=", ":" + cluster.sparePort))
+        .as("who listens at the gateway's port")
+        .contains("pid=" + gateway.pid() + ",");
   }
 
   private void addEveryLibrary(String mode, String label) throws IOException {

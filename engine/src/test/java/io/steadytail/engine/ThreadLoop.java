@@ -7,15 +7,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** A loop on a real thread, for tests on real files. */
 public final class ThreadLoop implements Loop, AutoCloseable {
+  /** Loops draw ids, so no two may share a seed. */
+  private static final AtomicLong SEEDS = new AtomicLong();
+
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
-  private final SplittableRandom random = new SplittableRandom();
+  private final SplittableRandom random = new SplittableRandom(SEEDS.incrementAndGet());
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
   /** Starts an operation on the loop, and waits for its completion. */

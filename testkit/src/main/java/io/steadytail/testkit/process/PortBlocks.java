@@ -9,19 +9,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Deals blocks of ports that no other test on this machine has, whichever JVM runs it. */
+/**
+ * Deals blocks of ports that no other test in this network has, whichever JVM runs it. A block
+ * includes the ports that its servers derive from their own, for shards and for HTTP.
+ */
 final class PortBlocks {
-  /** A block has this many ports for clients, and as many for HTTP. */
-  static final int SIZE = 10;
+  /** A block has room for this many servers. */
+  static final int SERVERS = 10;
+
+  /** A server may have this many shards with ports of their own, {@link #SERVERS} apart. */
+  static final int SHARDS = 2;
 
   /** How far above its own port a server listens for HTTP by default. */
   static final int HTTP_OFFSET = 300;
 
-  /** Above the ports that the released clusters' maps fix. */
-  private static final int FIRST = 10_300;
+  /** Above the ports that the oldest released clusters' maps fix, with theirs for HTTP. */
+  private static final int FIRST = 11_400;
 
-  /** Below the benchmark's ports, and those that outgoing connections take. */
-  private static final int END = 16_900;
+  /** Below those of the later released clusters, and those that outgoing connections take. */
+  private static final int END = 27_600;
+
+  private static final int WIDTH = SERVERS * (1 + SHARDS);
 
   /** Kept until the JVM ends, since a stopped cluster's ports look free. */
   private static final List<DatagramSocket> CLAIMS = new ArrayList<>();
@@ -30,14 +38,16 @@ final class PortBlocks {
 
   /** The first port of a new block. */
   static synchronized int next() {
-    for (int stripe = FIRST; stripe < END; stripe += 2 * HTTP_OFFSET) {
-      for (int base = stripe; base < stripe + HTTP_OFFSET; base += SIZE) {
-        if (claim(base) && areFree(base) && areFree(base + HTTP_OFFSET)) {
-          return base;
-        }
-      }
-    }
-    throw new IllegalStateException("Every block of ports below " + END + " is taken.");
+    return all()
+        .filter(PortBlocks::claim)
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("Every block of ports is taken."));
+  }
+
+  /** The first port of each block. Stripes of blocks alternate with their ports for HTTP. */
+  static IntStream all() {
+    return IntStream.iterate(FIRST, base -> base < END, base -> base + WIDTH)
+        .filter(base -> (base - FIRST) / HTTP_OFFSET % 2 == 0);
   }
 
   static boolean isFree(int port) {
@@ -55,9 +65,5 @@ final class PortBlocks {
     } catch (SocketException _) {
       return false;
     }
-  }
-
-  private static boolean areFree(int first) {
-    return IntStream.range(first, first + SIZE).allMatch(PortBlocks::isFree);
   }
 }

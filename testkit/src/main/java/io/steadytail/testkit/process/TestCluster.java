@@ -6,18 +6,28 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Real node processes, driven as a user would through {@code bin/steadytail}. */
 public final class TestCluster implements AutoCloseable {
   public static final String HOST = "127.0.0.1";
 
+  /** The {@code shard-port-step} that keeps the ports of two shards within a cluster's block. */
+  public static final int SHARD_PORT_STEP = PortBlocks.SERVERS;
+
+  /** Twice the longest that a sound cluster waits, which is for leases to end. */
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
+
+  private static final int LOG_CHARACTERS = 8_000;
+
   public final Path dir;
   public final int port = PortBlocks.next();
 
   /** For a gateway or another server, beside up to nine nodes. */
-  public final int sparePort = port + PortBlocks.SIZE - 1;
+  public final int sparePort = port + PortBlocks.SERVERS - 1;
 
   private final Path launcher;
 
@@ -77,9 +87,10 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void awaitHealthy() throws InterruptedException {
-    while (!run("status", "--json").output().matches("(?s).*\"healthy\" ?: true.*")) {
-      Thread.sleep(200);
-    }
+    await(
+        "a healthy cluster",
+        200,
+        () -> run("status", "--json").output().matches("(?s).*\"healthy\" ?: true.*"));
   }
 
   public String redis(int node, Object... words) {
@@ -108,9 +119,7 @@ public final class TestCluster implements AutoCloseable {
       ProcessHandle.of(pid(node)).orElseThrow().destroyForcibly();
     }
     for (int node : nodes) {
-      while (!PortBlocks.isFree(port + node)) {
-        Thread.sleep(10);
-      }
+      await("the end of node-" + node, 10, () -> PortBlocks.isFree(port + node));
     }
   }
 
@@ -119,9 +128,10 @@ public final class TestCluster implements AutoCloseable {
     Process process =
         spawnTo(file(node, ".log"), launcher, "server", "--config", file(node, ".conf"));
     Files.writeString(file(node, ".pid"), "" + process.pid());
-    while (process.isAlive() && !redis(node, "ping").equals("PONG")) {
-      Thread.sleep(100);
-    }
+    await(
+        "the start of node-" + node,
+        100,
+        () -> !process.isAlive() || redis(node, "ping").equals("PONG"));
   }
 
   @Override
@@ -129,6 +139,22 @@ public final class TestCluster implements AutoCloseable {
     if (Files.exists(dir.resolve("cluster.properties"))) {
       run("down").succeeded();
     }
+  }
+
+  private void await(String what, int pauseMillis, BooleanSupplier isReached)
+      throws InterruptedException {
+    long deadline = System.nanoTime() + LONGEST_WAIT.toNanos();
+    while (!isReached.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new AssertionError(
+            "Waited in vain for %s.\n%s\n%s".formatted(what, run("status").output(), logs()));
+      }
+      Thread.sleep(pauseMillis);
+    }
+  }
+
+  private String logs() {
+    return Shell.run("sh", "-c", "tail -vc $1 \"$2\"/*.log", "-", LOG_CHARACTERS, dir).output();
   }
 
   private Object[] commandLine(Object... words) {
