@@ -235,8 +235,14 @@ public final class Commands {
     var chains = new Chains(sequence);
     Set<byte[]> held = Collections.newSetFromMap(new IdentityHashMap<>(2));
     long heldBytes = 0;
+    boolean hasLentValue = false;
     try {
       for (Command command : commands) {
+        // Whoever has asked for the value may follow the later commands on it, as one array.
+        if (hasLentValue && sequence.outgrowsAnArray()) {
+          return Applied.voided(commands, sequence.voiding(Answer.Status.TOO_LARGE));
+        }
+        hasLentValue |= command instanceof Command.Look && command.readsValue();
         Answer answer = chains.run(command);
         heldBytes += bytesAdded(held, answer.after().value()) + bytesAdded(held, answer.reply());
         if (heldBytes > MAX_HELD_BYTES) {

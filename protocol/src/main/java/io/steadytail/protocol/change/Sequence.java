@@ -119,6 +119,13 @@ public final class Sequence {
     return changed;
   }
 
+  /** Whether the key is now a collection that only its pages can hold. */
+  boolean outgrowsAnArray() {
+    return table == null
+        ? content.pages() != null && content.isOnlyInPages()
+        : !table.fitsAnArray();
+  }
+
   /** The same as {@link #result}, but for a collection's bytes, which take long to work out. */
   Content outline() {
     return content;

@@ -108,6 +108,10 @@ public final class Table {
     return (int) bytes;
   }
 
+  public boolean fitsAnArray() {
+    return size <= MAX_SIZE && bytes <= Limits.MAX_CHANGED_VALUE_BYTES;
+  }
+
   public byte[] value() {
     return merged().packed();
   }

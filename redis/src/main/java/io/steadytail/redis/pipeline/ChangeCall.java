@@ -32,7 +32,9 @@ public final class ChangeCall extends Call {
   private static final int ATOM_BYTES = 192;
 
   private static final Resp WRITES_TOO_LONG =
-      Resp.error("ERR not applied: a transaction's writes together return at most 4 MiB");
+      Resp.error(
+          "ERR not applied: a transaction's writes, and its reads of a collection of over 1 MiB,"
+              + " together return at most 4 MiB");
 
   private final Function<List<Resp>, Resp> join;
   private final int values;
@@ -196,7 +198,10 @@ public final class ChangeCall extends Call {
       awaitRoom(pipeline, values * Limits.MAX_VALUE_BYTES + (hasScript ? Answers.MAX_BYTES : 0));
     } else if (atoms.size() > 1 && isUndoneByAScript(answers)) {
       pipeline.finish(this, Failures.ofVoidingScript(answers.getFirst()));
-    } else if (isTooLarge && reason == null && values > 1 && !isUnchangeable(answers)) {
+    } else if (isTooLarge
+        && reason == null
+        && (replays || values > 1)
+        && !isUnchangeable(answers)) {
       pipeline.finish(this, WRITES_TOO_LONG);
     } else {
       shareOut(pipeline, answers);

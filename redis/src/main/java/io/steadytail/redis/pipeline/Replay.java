@@ -16,7 +16,7 @@ import java.util.List;
  * Serves a transaction whose values together fit in no message. Its request asks for the value that
  * it found, and the replies of its reads are worked out here. That gives what the round did, since
  * commands other than scripts are pure functions of the key and the time. So it asks again for the
- * value that a script has left.
+ * value that a script has left. A replica voids the request if the value outgrows an array.
  */
 final class Replay {
   private Replay() {}

@@ -3,6 +3,7 @@ package io.steadytail.redis.pipeline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.core.Patch;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Answer;
@@ -14,6 +15,9 @@ import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Life;
 import io.steadytail.protocol.change.Sequence;
 import io.steadytail.protocol.change.Watch;
+import io.steadytail.protocol.collection.PagedRows;
+import io.steadytail.protocol.collection.PagedRows.Source;
+import io.steadytail.protocol.collection.Paging;
 import io.steadytail.protocol.collection.Verb;
 import io.steadytail.protocol.collection.Work;
 import io.steadytail.redis.resp.Resp;
@@ -24,9 +28,12 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplayTest {
   private static final long NOW_MILLIS = 1000;
@@ -57,6 +64,45 @@ class ReplayTest {
       content = plain.result();
     }
     assertThat(succeeded).containsExactly(Verb.values());
+  }
+
+  /** The hash is too large for an array from the start, or once it has the new fields. */
+  @ParameterizedTest
+  @CsvSource({"2600, 1, 1000", "1000, 100, 1000", "65500, 100, 0"})
+  void aReplayIsVoidIfTheCoordinatorCouldNotFollowIt(int fields, int added, int valueBytes) {
+    PagedRows rows = pagesWith(fields, valueBytes);
+    List<Command> commands =
+        List.of(hset("new", added, valueBytes), new Command.Typed(Verb.HKEYS, List.of(), 0));
+    List<Atom> atoms = commands.stream().map(each -> new Atom(each, _ -> Resp.NIL)).toList();
+    Content base = Content.of(rows, 0);
+
+    Applied applied = Commands.apply(Replay.request(atoms), base, NOW_MILLIS);
+
+    assertThat(Commands.apply(commands.subList(0, 1), base, NOW_MILLIS).changes()).isTrue();
+    assertThat(Answers.areVoided(applied.answers())).isTrue();
+    assertThat(applied.result()).isSameAs(base);
+  }
+
+  /** As a replica has stored and read them. */
+  private static PagedRows pagesWith(int fields, int valueBytes) {
+    Content hash = Content.ABSENT;
+    for (int had = 0; had < fields; had += 500) {
+      Command more = hset(had / 500 + ":", Math.min(500, fields - had), valueBytes);
+      Content grown = Commands.apply(List.of(more), hash, NOW_MILLIS).result();
+      byte[] value = grown.pages() == null ? grown.value() : grown.pages().packed();
+      Patch whole = Paging.DEFAULT.wholePatchOf(ValueType.HASH, value);
+      hash = Content.of(PagedRows.of(ValueType.HASH, Version.ABSENT, whole, Source.NONE), 0);
+    }
+    return hash.pages();
+  }
+
+  private static Command hset(String prefix, int fields, int valueBytes) {
+    List<byte[]> words =
+        IntStream.range(0, fields)
+            .boxed()
+            .flatMap(i -> Stream.of((prefix + i).getBytes(UTF_8), new byte[valueBytes]))
+            .toList();
+    return new Command.Typed(Verb.HSET, words, 0);
   }
 
   /** As a coordinator and a round do it. */
