@@ -1,7 +1,7 @@
 # The journal
 
 One page for each design decision: the problem, the options with their numbers, what failed, and why one was chosen. A page describes the commits that it names,
-so it may be out of date. The [manual](../README.md#documentation) describes today's product.
+so it may be out of date. The work between 0.5.0 and "Add the work for 0.6.0" is one commit in this history, so the commits that its pages name can't be looked up. The [manual](../README.md#documentation) describes today's product.
 
 Many pages name two of the benchmark's rigs. The *Slice* is six nodes with capped disks, a tenth of a fleet of sixty. *Side by side* is three nodes of four cores.
 
@@ -55,6 +55,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [The independent check](independent-check.md)
 - [Checking histories over several keys](check-across-keys.md)
 - [Overlapping the stages of CI](overlapping-ci.md)
+- [Taking chance out of CI](ci-without-chance.md)
 - [Two upgrade tests that judged the machine](steady-checks.md)
 - [Transitions mark a state unsaved](unsaved-state.md)
 - [Unfinished work for 0.6.0](unfinished.md)

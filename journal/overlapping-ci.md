@@ -1,5 +1,7 @@
 # CI overlaps its stages, and runs the breaks that have changed
 
+[A later page](ci-without-chance.md) replaces the order of the stages.
+
 **Verdict.** `bin/test --all` runs in two halves. First come the modules' tests, with the simulator and the breaks on idle cores. Then the fault tests and the benchmark's scenarios run side by side, on cores of their own.
 The aim is 15 minutes on 32 cores, where it took 28. The gains below were measured on four busy cores, and the whole misses the aim: on 32 cores with some other work, the stages before the fault tests took over 23 minutes, and `compat` was the last to end. Each run prints its stages' times.
 

@@ -1,13 +1,12 @@
 # Unfinished work for 0.6.0
 
-None of this is in the product. Each line of commits is kept in the history, from its base to its head. To go on with one, run `git rebase --onto main BASE HEAD`.
-The page that a row names is in its commits, and says what is left.
+None of this is in the product, and its commits were not kept. Only these results remain.
 
-| Work | Base | Head | State |
-|---|---|---|---|
-| Any loop answers a read (`shared-votes.md`) | 3092d5af | 66a0969c | No gain in the benchmark. Reads wait behind writes, which wait for the disk. Its trials end at 94c5c84c and 3f928128 |
-| Pass a Redis command on before a turn's replies | f0378d6c | d0b84049 | A read takes 28% less time inside a node, but [no higher rate held](redis-generator.md). Its trials end at 9dc2345c |
-| Rarer collections of garbage | c05b18d6 | eecbbef0 | They are a fifth rarer, and copy half as much. No gain in the tail is shown |
+| Work | Result |
+|---|---|
+| Any loop answers a read | No gain in the benchmark. Reads wait behind writes, which wait for the disk |
+| Pass a Redis command on before a turn's replies | A read takes 28% less time inside a node, but [no higher rate held](redis-generator.md) |
+| Rarer collections of garbage | They are a fifth rarer, and copy half as much. No gain in the tail is shown |
 
 ## Not begun
 

@@ -15,4 +15,4 @@ A second reader (a model) checked this in the bytecode of 7.9.0. `reconfigurePar
 
 **Ways round it.** Await a key's write before sending the next, or use plain mode, which has one connection.
 
-**Test.** `LettuceFailoverTest`, which is expected to fail.
+**Test.** `LettuceFailoverTest`, which is expected to fail. It sends the second command from inside `reconfigurePartitions`, so it needs no luck.
