@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import redis.clients.jedis.HostAndPort;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -31,7 +32,11 @@ final class Cutover {
       "Cut over: both sides are equal, and the follower has stopped.";
 
   /** What the operator accepts in this cutover, though the follower was not started so. */
-  record Request(String id, boolean omissions, boolean evictions, List<String> stopped) {}
+  record Request(String id, boolean omissions, boolean evictions, List<String> stopped) {
+    List<HostAndPort> stoppedServers() {
+      return stopped.stream().map(HostAndPort::from).toList();
+    }
+  }
 
   private final Patience patience;
   private final Claim claim;

@@ -8,7 +8,6 @@ import io.steadytail.client.ClientSettings;
 import io.steadytail.client.SteadytailException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -26,6 +25,7 @@ public final class ExportCommand implements Subcommand {
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private RedisOptions target = new RedisOptions();
+  @Mixin private Stopped stopped = new Stopped();
 
   @ArgGroup(multiplicity = "1")
   private Mode mode = new Mode();
@@ -40,12 +40,6 @@ public final class ExportCommand implements Subcommand {
 
   @Option(names = "--allow-evictions", description = "Succeed although Redis may evict keys.")
   private boolean allowEvictions;
-
-  @Option(
-      names = "--stopped",
-      paramLabel = "HOST:PORT",
-      description = "With --cutover: a Redis server whose process you know has ended.")
-  private List<String> stopped = new ArrayList<>();
 
   private static final class Mode {
     @Option(names = "--follow", description = "Copy, and then follow changes until a cutover.")
@@ -62,14 +56,17 @@ public final class ExportCommand implements Subcommand {
       var claim = new Claim(client, "export", scope, target);
       var cutover = new Cutover(client, claim);
       if (mode.cutover && !mode.follow) {
-        cutover.request(false, allowEvictions, stoppedServers());
+        cutover.request(false, allowEvictions, stopped.servers());
       } else {
         var keys = new ClusterKeys(client);
         var feed = ClientSettings.of(cluster.seeds()).withSecurity(cluster.access());
         String clusterId = String.valueOf(Clients.mapOf(client).clusterId());
         var fence =
             new RedisFence(claim, new WrittenServers(client), clusterId, target.probingConfig());
-        follow(new LiveExport.Setting(feed, keys, scope, claim, fence, allowEvictions), cutover);
+        var spared = new SparedKeys(client);
+        follow(
+            new LiveExport.Setting(feed, keys, scope, claim, fence, spared, allowEvictions),
+            cutover);
       }
     } catch (RedisFailure | SteadytailException failure) {
       throw new CommandFailure(String.valueOf(failure.getMessage()));
@@ -77,18 +74,10 @@ public final class ExportCommand implements Subcommand {
     return 0;
   }
 
-  private List<String> stoppedServers() {
-    for (String server : stopped) {
-      if (!server.matches(".+:[0-9]{1,5}")) {
-        throw new CommandFailure("--stopped takes HOST:PORT, not " + server);
-      }
-    }
-    return stopped;
-  }
-
   private void follow(LiveExport.Setting setting, Cutover cutover) throws IOException {
     JedisClientConfig config = target.config();
     var primaries = new Primaries(target.address(), target.probingConfig());
+    setting.spared().load();
     setting.claim().take(() -> checkStart(primaries, config, setting.scope()));
     while (true) {
       try (var redis =

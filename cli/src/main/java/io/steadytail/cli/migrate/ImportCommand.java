@@ -25,6 +25,7 @@ public final class ImportCommand implements Subcommand {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private RedisOptions source = new RedisOptions();
   @Mixin private Allowances allowed = new Allowances();
+  @Mixin private Stopped stopped = new Stopped();
   @ArgGroup private Mode mode = new Mode();
 
   @Option(names = "--match", paramLabel = "GLOB", description = "Only the keys that match.")
@@ -64,7 +65,7 @@ public final class ImportCommand implements Subcommand {
       } else if (mode.cutover) {
         try (var client = Clients.background(cluster)) {
           new Cutover(client, new Claim(client, "import", scope, source))
-              .request(allowed.omissions, allowed.evictions, List.of());
+              .request(allowed.omissions, allowed.evictions, stopped.servers());
         }
       } else {
         try (var redis = new RedisDatabase(source.address(), source.config())) {
@@ -92,7 +93,7 @@ public final class ImportCommand implements Subcommand {
         loader.requireEmpty(
             "--overwrite replaces those that the source has too, and repeats an interrupted import");
       }
-      return new OnePass(loader).copy(redis, scope, allowed);
+      return new OnePass(loader, new SparedKeys(client)).copy(redis, scope, allowed);
     }
   }
 
@@ -125,7 +126,8 @@ public final class ImportCommand implements Subcommand {
             });
         var loader = Loader.ofUnusedKeys(owner);
         var setting = new Follower.Setting(config, scope, allowed.evictions, loader, keys);
-        new LiveImport(primaries, probing, setting, allowed, claim).run(new Cutover(client, claim));
+        new LiveImport(primaries, probing, setting, allowed, claim, new SparedKeys(client))
+            .run(new Cutover(client, claim));
       }
     }
   }

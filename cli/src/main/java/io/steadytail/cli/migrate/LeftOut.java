@@ -42,6 +42,18 @@ final class LeftOut {
     return named.size() + unnamed.values().stream().mapToLong(Tally::count).sum();
   }
 
+  /** The keys whose omission {@linkplain Omission#mayLapse may lapse}, as far as it has names. */
+  synchronized List<KeyName> mayComeToFit() {
+    return named.entrySet().stream()
+        .filter(each -> each.getValue().mayLapse())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  synchronized boolean namesAllThatMayComeToFit() {
+    return unnamed.keySet().stream().noneMatch(Omission::mayLapse);
+  }
+
   /** For each reason, how many keys it applies to, and one of them. */
   static Map<Omission, String> describe(List<LeftOut> parts) {
     Map<Omission, Tally> tallies = new EnumMap<>(Omission.class);

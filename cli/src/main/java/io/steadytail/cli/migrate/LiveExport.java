@@ -26,7 +26,7 @@ import redis.clients.jedis.Jedis;
 
 /**
  * Makes a Redis equal to the cluster, and keeps it so from the change feed. It lasts while Redis's
- * primaries do, since one that restarts or is replaced may have lost writes.
+ * primaries do, since one that restarts, is replaced or is flushed may have lost writes.
  */
 final class LiveExport {
   private static final Duration WAIT = Duration.ofMillis(50);
@@ -40,11 +40,13 @@ final class LiveExport {
       Scope scope,
       Claim claim,
       RedisFence fence,
+      SparedKeys spared,
       boolean mayEvict) {}
 
   private final Setting setting;
   private final Primaries primaries;
   private final RedisDatabase redis;
+  private final List<RedisHistory> histories;
 
   /** Scans for keys that the cluster lacks, which are due whenever the feed lists a partition. */
   private final Deque<RedisScan> sweeps = new ArrayDeque<>();
@@ -59,6 +61,7 @@ final class LiveExport {
     this.setting = setting;
     this.primaries = primaries;
     this.redis = redis;
+    histories = histories();
   }
 
   /** Returns after a cutover. */
@@ -84,6 +87,13 @@ final class LiveExport {
       throw new RedisFailure("Redis has other primaries now");
     }
     redis.check();
+    if (!histories().equals(histories)) {
+      throw new RedisFailure("Redis has been flushed, or has copied another server");
+    }
+  }
+
+  private List<RedisHistory> histories() {
+    return redis.links().stream().map(link -> link.call(RedisHistory::of)).toList();
   }
 
   private void step(ChangeFeed feed) {
@@ -122,12 +132,11 @@ final class LiveExport {
         case FeedEvent.Put _, FeedEvent.Delete _, FeedEvent.Listed _ -> {}
       }
     }
+    setting.spared.forget(puts.keySet());
     redis
         .byLink(puts.values(), FeedEvent.Put::key)
         .forEach((link, some) -> write(link, some, RedisWriter::put));
-    redis
-        .byLink(deletes.stream().map(KeyName::bytes).toList(), key -> key)
-        .forEach((link, keys) -> write(link, keys, RedisWriter::deleteThoseThatFit));
+    redis.byLink(deletes.stream().map(KeyName::bytes).toList(), key -> key).forEach(this::delete);
   }
 
   private void sweep(RedisScan scan) {
@@ -141,7 +150,12 @@ final class LiveExport {
             .filter(i -> held.get(i).isAbsent())
             .mapToObj(keys::get)
             .toList();
-    write(scan.link, gone, RedisWriter::deleteThoseThatFit);
+    delete(scan.link, gone);
+  }
+
+  private void delete(RedisLink link, List<byte[]> keys) {
+    List<byte[]> unspared = keys.stream().filter(key -> !setting.spared.has(key)).toList();
+    write(link, unspared, RedisWriter::deleteThoseThatFit);
   }
 
   private <T> void write(RedisLink link, List<T> items, BiConsumer<Jedis, List<T>> how) {
@@ -181,10 +195,11 @@ final class LiveExport {
         problems.add("the cluster is still being written");
       }
     }
+    List<HostAndPort> stopped = request.stoppedServers();
+    problems.addAll(primaries.doubts(stopped));
     checkRedis();
     problems.addAll(
         setting.mayEvict || request.evictions() ? List.of() : redis.servers.evictions());
-    List<HostAndPort> stopped = request.stopped().stream().map(HostAndPort::from).toList();
     return problems.isEmpty() ? setting.fence.close(primaries.servers(), stopped) : problems;
   }
 

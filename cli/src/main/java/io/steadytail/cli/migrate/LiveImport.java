@@ -25,6 +25,7 @@ final class LiveImport {
   private final Follower.Setting setting;
   private final Allowances allowed;
   private final Claim claim;
+  private final SparedKeys spared;
   private final List<Follower> followers = new ArrayList<>();
   private final LongAdder written = new LongAdder();
 
@@ -36,12 +37,14 @@ final class LiveImport {
       JedisClientConfig probing,
       Follower.Setting setting,
       Allowances allowed,
-      Claim claim) {
+      Claim claim,
+      SparedKeys spared) {
     this.primaries = primaries;
     this.probing = probing;
     this.setting = setting;
     this.allowed = allowed;
     this.claim = claim;
+    this.spared = spared;
   }
 
   void run(Cutover cutover) {
@@ -149,15 +152,18 @@ final class LiveImport {
     if (problems.isEmpty()) {
       try {
         problems.addAll(drain(allowed.evictions || request.evictions()));
+        problems.addAll(primaries.doubts(request.stoppedServers()));
       } catch (RedisFailure failure) {
         problems.add(failure.reason());
       }
     }
+    List<LeftOut> leftOut = followers.stream().map(each -> each.leftOut).toList();
     if (!allowed.omissions && !request.omissions()) {
-      problems.addAll(LeftOut.problems(followers.stream().map(each -> each.leftOut).toList()));
+      problems.addAll(LeftOut.problems(leftOut));
     }
     if (problems.isEmpty()) {
       stopFollowers();
+      spared.note(setting.scope(), leftOut);
     }
     return problems;
   }

@@ -12,10 +12,12 @@ final class OnePass implements RedisSource.Sink {
   private final Progress progress = new Progress();
   private final LeftOut leftOut = new LeftOut();
   private final Loader loader;
+  private final SparedKeys spared;
   private long expected;
 
-  OnePass(Loader loader) {
+  OnePass(Loader loader, SparedKeys spared) {
     this.loader = loader;
+    this.spared = spared;
   }
 
   /** Returns every problem, since an operator who accepts one must not accept others unseen. */
@@ -25,6 +27,7 @@ final class OnePass implements RedisSource.Sink {
       expected = redis.keyCount();
       redis.readAll(scope, allowed.evictions, this);
       loader.finish();
+      spared.note(scope, List.of(leftOut));
       System.out.println("Imported " + progress.summary());
     } catch (CommandFailure failure) {
       problems.add(String.valueOf(failure.getMessage()));
@@ -34,7 +37,7 @@ final class OnePass implements RedisSource.Sink {
     LeftOut.describe(List.of(leftOut))
         .forEach(
             (why, keys) -> {
-              if (why == Omission.OTHER_TYPE || allowed.omissions) {
+              if (why.isOfAType() || allowed.omissions) {
                 System.out.println("Left out " + keys);
               } else {
                 problems.add("left out " + keys);

@@ -1,6 +1,7 @@
 package io.steadytail.cli.migrate;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,6 +29,12 @@ final class Primaries {
   /** Ids of nodes, or of histories. They tell an address that has passed to another Redis. */
   private final Set<String> ids = new HashSet<>();
 
+  /** Those that acted as the primary when they last answered. */
+  private final Set<HostAndPort> leading = new HashSet<>();
+
+  /** The others that have stopped answering. Only a cutover asks them again. */
+  private final SequencedSet<HostAndPort> unheard = new LinkedHashSet<>();
+
   /** {@code config} should have a short timeout, since servers may be dead. */
   Primaries(HostAndPort anyServer, JedisClientConfig config) {
     this.config = config;
@@ -42,6 +49,23 @@ final class Primaries {
   /** The servers that the last {@link #find} met, replicas included. */
   List<HostAndPort> servers() {
     return List.copyOf(known);
+  }
+
+  /**
+   * Why Redis may have another primary than the one that was found. A replica that is out of reach
+   * may have been promoted, and its old primary need not know.
+   *
+   * @param stopped those whose processes have ended, by the operator's word
+   */
+  List<String> doubts(Collection<HostAndPort> stopped) {
+    known.addAll(unheard);
+    var _ = find();
+    return unheard.stream()
+        .filter(server -> !stopped.contains(server))
+        .map(
+            "%s is out of reach, and may have become the primary. If it has ended, give --stopped %<s"
+                ::formatted)
+        .toList();
   }
 
   /** A server that is cut off from the others keeps an old view, but says that it has failed. */
@@ -85,6 +109,8 @@ final class Primaries {
       HostAndPort address = toAsk.get(i);
       try {
         var info = RedisLink.once(address, config, redis -> RedisInfo.of(redis, "default"));
+        unheard.remove(address);
+        leading.remove(address);
         if (trusted.contains(address) || !Collections.disjoint(ids, historiesOf(info))) {
           ids.addAll(historiesOf(info));
           ours.add(address);
@@ -92,11 +118,15 @@ final class Primaries {
           trusted.addAll(named);
           named.stream().filter(other -> !toAsk.contains(other)).forEach(toAsk::add);
           if (info.says("role", "master")) {
+            leading.add(address);
             primaries.putIfAbsent(info.text("run_id").orElse(address.toString()), address);
           }
         }
       } catch (RedisFailure failure) {
         failures.add(failure);
+        if (!leading.contains(address)) {
+          unheard.add(address);
+        }
       }
     }
     if (primaries.isEmpty()) {
@@ -108,6 +138,7 @@ final class Primaries {
     known.clear();
     known.addAll(primaries.values());
     known.addAll(ours);
+    leading.retainAll(ours); // A former one may return as a replica.
     return primaries.firstEntry().getValue();
   }
 

@@ -36,8 +36,8 @@ record Primary(HostAndPort address, String process, BitSet slots, String swaps) 
     } else {
       slots.set(0, Slots.COUNT);
     }
-    String swaps = RedisInfo.of(redis, "commandstats").text("cmdstat_swapdb").orElse("");
-    return new Primary(address, process, slots, swaps.replaceFirst(",.*", ""));
+    return new Primary(
+        address, process, slots, RedisInfo.of(redis, "commandstats").callsOf("swapdb"));
   }
 
   void check(Jedis redis) {

@@ -215,7 +215,7 @@ final class RedisCollections {
     if (lives.stream().allMatch(life -> life == LASTING)) {
       encode(hash);
     } else if (lives.stream().anyMatch(life -> life >= 0)) {
-      sink.leftOut(hash.key().name(), Omission.OTHER_TYPE);
+      sink.leftOut(hash.key().name(), Omission.EXPIRING_FIELDS);
     } else {
       changed.add(hash.key().name());
     }

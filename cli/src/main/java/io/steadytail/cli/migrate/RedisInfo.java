@@ -25,6 +25,11 @@ record RedisInfo(Map<String, String> fields) {
     return text(name).filter(text -> text.matches("\\d{1,18}")).map(Long::valueOf);
   }
 
+  /** Of the section {@code commandstats}. Empty if the command has never run. */
+  String callsOf(String command) {
+    return text("cmdstat_" + command).orElse("").replaceFirst(",.*", "");
+  }
+
   /** False if it is unknown. */
   boolean says(String name, String value) {
     return value.equals(fields.get(name));

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.args.ClientType;
 import redis.clients.jedis.args.ClusterFailoverOption;
@@ -205,6 +208,65 @@ class MigrationIT {
     }
   }
 
+  /** Sentinel may have promoted it, on the far side of a split. */
+  @Test
+  void aCutoverWaitsForAReplicaThatIsOutOfReach() throws Exception {
+    try (Jedis primary = servers.redis(port, REPLICATING)) {
+      replicaAt(port + 1).close();
+      follow("import", url);
+      servers.kill(port + 1);
+      Shell.eventually(() -> assertThat(primary.info("replication")).contains("slaves:0"));
+
+      String replica = TestCluster.HOST + ":" + (port + 1);
+      assertThat(cluster.run("import", "--cutover", url).failed()).contains("--stopped " + replica);
+      cutOver("import", "--stopped", replica);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theWayBackRepeatsWhatTheSameProcessHasLost(boolean byAFlush) throws Exception {
+    try (Jedis redis = servers.redis(port, "");
+        var _ = servers.redis(port + 1, REPLICATING)) {
+      copy.set("fare", "12");
+      long follower = follow("export", url).pid();
+      Shell.run("kill", "-STOP", follower).succeeded();
+      if (byAFlush) {
+        redis.flushAll();
+      } else {
+        redis.replicaof(TestCluster.HOST, port + 1);
+        Shell.eventually(() -> assertThat(redis.info("replication")).contains("link_status:up"));
+        redis.replicaofNoOne();
+        servers.kill(port + 1);
+      }
+      Shell.run("kill", "-CONT", follower).succeeded();
+
+      cutOver("export");
+      assertThat(redis.get("fare")).isEqualTo("12");
+    }
+  }
+
+  @Test
+  void theWayBackSparesWhatTheWayInLeftOutUntilTheClusterWritesIt() throws Exception {
+    try (Jedis redis = servers.valkey(port, "")) {
+      for (String key : List.of("spared", "rewritten")) {
+        redis.hset(key, Map.of("name", "Ada", "code", "1"));
+        redis.hexpire(key, 5000, "code");
+      }
+      follow("import", url);
+      cutOver("import", "--allow-omissions");
+      List.of("spared", "rewritten").forEach(key -> redis.hdel(key, "code")); // Now they fit.
+
+      copy.set("rewritten", "new");
+      follow("export", url, "--overwrite").destroyForcibly().waitFor();
+      copy.del("rewritten");
+      follow("export", url);
+      cutOver("export");
+
+      assertThat(redis.keys("*")).containsExactly("spared");
+    }
+  }
+
   @Test
   void aPrimaryThatItsReplicaKnowsByAnotherNameIsOnePrimary() throws Exception {
     servers.redis(port, REPLICATING).close();
@@ -227,7 +289,8 @@ class MigrationIT {
       servers.kill(port);
       replica.replicaofNoOne();
 
-      cutOver("export", "--stopped", TestCluster.HOST + ":" + port);
+      String host = "--stopped=" + TestCluster.HOST + ":";
+      cutOver("export", host + port, host + (port + 2));
       assertThat(replica.keys("*")).containsExactly("late");
     }
   }

@@ -23,6 +23,8 @@ public final class Table {
   public static final String TOO_LARGE_IN_PAGES =
       "ERR a hash, set or sorted set holds at most 64 MiB and 2,000,000 members";
 
+  private static final String MEMBER_TOO_LARGE = "ERR a member, with its value, has at most 1 MiB";
+
   public static final String NOT_READ_WHOLE =
       "ERR this needs the whole collection, which is over the limit of 1 MiB or 65,535 members";
 
@@ -94,6 +96,10 @@ public final class Table {
 
   public static boolean fitsInPages(long count, long bytes) {
     return count <= MAX_PAGED_SIZE && bytes <= Limits.MAX_PAGED_BYTES;
+  }
+
+  static boolean fitsAMember(byte[] name, byte[] payload) {
+    return name.length + payload.length <= Limits.MAX_CHANGED_VALUE_BYTES;
   }
 
   public ValueType type() {
@@ -178,6 +184,9 @@ public final class Table {
 
   /** Returns whether the name is new. */
   boolean put(byte[] name, byte[] payload) {
+    if (isPaged() && !fitsAMember(name, payload)) {
+      throw new OverLimit(MEMBER_TOO_LARGE);
+    }
     boolean isNew = !write(name, payload);
     if (size > (isPaged() ? MAX_PAGED_SIZE : MAX_SIZE)) {
       throw tooLarge(); // No command both adds and removes.

@@ -1,6 +1,5 @@
 package io.steadytail.protocol.collection;
 
-import io.steadytail.core.Limits;
 import io.steadytail.core.Patch;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.collection.Page.Row;
@@ -52,8 +51,7 @@ public final class WholeValues {
       // There is only one zero.
       rows.add(new Row(name, isSorted ? Scores.parseBound(word.next()) + 0.0 : 0, value));
       bytes += PackedRows.bytesOf(name.length, isSorted ? Double.BYTES : value.length);
-      if (!Table.fitsInPages(rows.size(), bytes)
-          || name.length + value.length > Limits.MAX_CHANGED_VALUE_BYTES) {
+      if (!Table.fitsInPages(rows.size(), bytes) || !Table.fitsAMember(name, value)) {
         return null;
       }
     }

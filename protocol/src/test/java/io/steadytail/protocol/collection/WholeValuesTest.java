@@ -14,9 +14,24 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WholeValuesTest {
   private static final int MEMBERS = 70_000;
+
+  /** Or an export would take the key for one that only Redis can hold, and never delete it. */
+  @ParameterizedTest
+  @ValueSource(ints = {(1 << 20) - 1, 1 << 20})
+  void commandsStoreAMemberOnlyIfItCouldBeImported(int valueBytes) {
+    List<byte[]> words = List.of(new byte[1], new byte[valueBytes]);
+    byte[] small = WholeValues.pack(ValueType.HASH, List.of(new byte[2], new byte[2]));
+    var table = new Table(Paging.DEFAULT.pagesOf(ValueType.HASH, small), Work.unlimited());
+
+    boolean isStored = !(Verb.HSET.run(words, 0, table) instanceof Result.Problem);
+
+    assertThat(isStored).isEqualTo(WholeValues.pack(ValueType.HASH, words) != null);
+  }
 
   @Test
   void aSetOfMoreMembersThanAnArrayHadIsPackedWideAndReadInPlace() {
