@@ -45,7 +45,7 @@ final class Conditionals {
       case NOT_AN_INTEGER -> "the value is not a 64-bit integer";
       case NOT_A_NUMBER -> "the value is not a number";
       case OVERFLOW -> "the sum is out of range";
-      case TOO_LARGE -> "a conditional write takes values of at most 1 MiB";
+      case TOO_LARGE -> Answer.TOO_LARGE;
       case TOO_MUCH_WORK -> Answer.TOO_MUCH_WORK;
       case FAILED, STOPPED -> Answer.FAILED;
       case WRONG_TYPE -> holding(failed.before().type());

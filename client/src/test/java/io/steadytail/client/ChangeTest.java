@@ -140,11 +140,15 @@ class ChangeTest {
   @Test
   void callersWhoAreTooMuchWorkOnlyTogetherGoAlone() {
     Command draw =
-        new Command.Typed(Verb.SRANDMEMBER, List.of(bytes("-200000")), 0); // A reply too long.
-    List<Command> heavy = new ArrayList<>(nCopies(9, draw));
-    heavy.addFirst(new Command.Typed(Verb.SADD, List.of(KEY), 0));
+        new Command.Typed(Verb.SRANDMEMBER, List.of(bytes("-131070")), 0); // The longest reply.
+    List<Command> heavy = new ArrayList<>(nCopies(6, draw));
+    heavy.addFirst(new Command.Typed(Verb.SADD, List.of(bytes("")), 0));
     heavy.addLast(new Command.Delete(null, false));
-    var callers = Stream.generate(() -> begin(heavy, 1000)).limit(3).toList();
+    List<Command> four = nCopies(4, heavy).stream().flatMap(List::stream).toList();
+    assertThat(Commands.apply(four, Content.ABSENT, 0).answers())
+        .allMatch(answer -> answer.status() == Answer.Status.TOO_MUCH_WORK);
+
+    var callers = Stream.generate(() -> begin(heavy, 1000)).limit(5).toList();
     rig.world.await(() -> callers.getLast().ended);
     assertThat(callers).allMatch(caller -> caller.success().getFirst().isDone());
   }

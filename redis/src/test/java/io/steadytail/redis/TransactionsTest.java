@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the port makes of commands on several keys. Their replies are compared with Valkey's. */
 class TransactionsTest {
@@ -44,6 +46,34 @@ class TransactionsTest {
     assertThat(client.call("EVAL", "redis.call('del', KEYS[1]) redis.pcall('del', 'b')", "1", "a"))
         .contains("only keys of the slot", "changed nothing");
     assertThat(server.store.values).containsOnlyKeys("a", "b");
+  }
+
+  /** Each would lose the hash: by half replacing it, or by deleting what nobody has read. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DEL {t}a;HSET {t}a x LARGE;HSET {t}a y LARGE",
+        "HRANDFIELD {t}a -200000;DEL {t}a",
+        "HRANDFIELD {t}a -200000;DEL {t}a;SET {t}b 1"
+      })
+  void aCommandThatPassesALimitVoidsItsTransaction(String commands) throws IOException {
+    client.call("HSET", "{t}a", "fare", "12");
+    client.call("MULTI");
+    for (String command : commands.replace("LARGE", "x".repeat(600_000)).split(";", -1)) {
+      client.call(command.split(" ", -1));
+    }
+
+    assertThat(client.call("EXEC")).startsWith("-EXECABORT").contains("MiB");
+    assertThat(client.call("HGETALL", "{t}a")).isEqualTo("[fare, 12]");
+  }
+
+  @Test
+  void aCommandThatPassesALimitVoidsNoOtherInItsPipeline() throws IOException {
+    client.call("SET", "k", "x".repeat((1 << 20) - 1));
+
+    assertThat(client.pipeline("APPEND k a", "APPEND k b", "EXPIRE k 100"))
+        .map(reply -> reply.split(" ", -1)[0])
+        .containsExactly(":" + (1 << 20), "-ERR", ":1");
   }
 
   @Test

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Answer(
     Status status, Content before, Content after, long nowMillis, byte @Nullable [] reply) {
+  /** What a user is told of {@link Status#TOO_LARGE}, unless the reply names the limit. */
+  public static final String TOO_LARGE = "a conditional write takes values of at most 1 MiB";
+
   /** What a user is told of {@link Status#TOO_MUCH_WORK}. */
   public static final String TOO_MUCH_WORK =
       "the commands together are over the limit on work, so none was applied; send fewer at once";
@@ -52,7 +55,7 @@ public record Answer(
     TOO_MUCH_WORK,
     /**
      * Nothing of its request was applied, since one of the commands met a bug. Or a script of its
-     * transaction was stopped, and the reply says why.
+     * transaction was stopped, or a command passed a limit, and the reply says why.
      */
     FAILED,
     /** A script changed nothing, since it passed a limit or did what only Redis can. */

@@ -1,5 +1,7 @@
 package io.steadytail.protocol.change;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -7,6 +9,7 @@ import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer.Status;
 import io.steadytail.protocol.change.Commands.Applied;
+import io.steadytail.protocol.collection.Result;
 import io.steadytail.protocol.net.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,22 +48,47 @@ public final class Answers {
    * If the answers would fit in no message, or a script's not in its caller's room, nothing is
    * applied, and each says "too large". Callers that shared the request then go alone. The same
    * goes if a transaction's script was refused or stopped, and then each has the reason for its
-   * reply.
+   * reply, or if the request would {@linkplain #halvingLimit apply in part}.
    */
   public static Applied fitting(List<Command> commands, Content base, Applied applied) {
     Answer unrun = unrunInATransaction(commands, applied.answers());
+    byte[] reason = unrun == null ? null : unrun.reply();
+    byte[] error =
+        unrun != null && reason != null && unrun.status() == Status.STOPPED
+            ? errorIn(reason)
+            : halvingLimit(commands, applied.answers());
     if (unrun == null
+        && error == null
         && !overflowACaller(commands, applied.answers())
         && encode(commands, applied.answers()).length <= MAX_BYTES) {
       return applied;
     }
     long nowMillis = applied.answers().getFirst().nowMillis();
-    byte[] reason = unrun == null ? null : unrun.reply();
-    if (unrun != null && reason != null && unrun.status() == Status.STOPPED) {
-      byte[] error = errorIn(reason);
-      return Applied.voided(commands, new Answer(Status.FAILED, base, base, nowMillis, error));
+    return Applied.voided(
+        commands,
+        error == null
+            ? new Answer(Status.TOO_LARGE, base, base, nowMillis, reason)
+            : new Answer(Status.FAILED, base, base, nowMillis, error));
+  }
+
+  /**
+   * The error of a command that passed a limit, if another has changed something. Redis has no such
+   * limits, so no caller expects the rest to apply without it.
+   */
+  static byte @Nullable [] halvingLimit(List<Command> commands, List<Answer> answers) {
+    for (int i = 0; i < answers.size(); i++) {
+      Answer answer = answers.get(i);
+      if (answer.status() == Status.TOO_LARGE
+          && !(commands.get(i) instanceof Command.Script)
+          && answers.stream().anyMatch(Answer::isDone)) {
+        String error =
+            answer.reply() != null && answer.result() instanceof Result.Problem(String limit)
+                ? limit
+                : "ERR " + Answer.TOO_LARGE;
+        return error.getBytes(UTF_8);
+      }
     }
-    return Applied.voided(commands, new Answer(Status.TOO_LARGE, base, base, nowMillis, reason));
+    return null;
   }
 
   /** The words of a stopped script's reply. */

@@ -216,7 +216,10 @@ public final class Transactions {
         return overLimit(commands);
       }
     }
-    if (keys.changes() > 0 && onlyReads(commands)) {
+    byte[] limit = Answers.halvingLimit(commands, answers);
+    if (limit != null) {
+      return voided(commands, Status.FAILED, limit);
+    } else if (keys.changes() > 0 && onlyReads(commands)) {
       return voided(commands, Status.FAILED, READER_WRITES.getBytes(UTF_8));
     }
     Map<ByteBuffer, Content> changed = keys.changed();
@@ -228,7 +231,7 @@ public final class Transactions {
         : new Applied(answers, Content.ABSENT, changed, Set.of());
   }
 
-  /** Redis has no such limit, so no caller expects the other commands to apply without it. */
+  /** A command that can go key by key then does. */
   private static boolean outgrowsItsKey(Answer answer) {
     return answer.status() == Status.TOO_LARGE
         && (answer.reply() == null || answer.result().equals(new Result.Problem(Table.TOO_LARGE)));

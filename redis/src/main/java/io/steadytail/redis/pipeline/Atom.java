@@ -19,7 +19,7 @@ import java.util.function.ToLongFunction;
  * @param format sees only answers that are done or skipped, or that bring their own reply
  */
 public record Atom(Command command, Function<Answer, Resp> format) {
-  public static final String TOO_LARGE = "ERR a conditional write takes values of at most 1 MiB";
+  public static final String TOO_LARGE = "ERR " + Answer.TOO_LARGE;
 
   public static final Resp WRONG_TYPE = Resp.error(Verb.WRONG_TYPE);
 
