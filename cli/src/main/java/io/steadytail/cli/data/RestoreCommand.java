@@ -81,7 +81,13 @@ public final class RestoreCommand implements Subcommand {
           new Interleaving(
               loader::groupOf,
               entry -> loader.put(entry.key(), entry.type(), entry.value(), () -> expiryOf(entry)));
-      chain.forEachKey(mixed::add, progress);
+      chain.forEachKey(
+          entry -> {
+            if (ReservedKeys.mayBeRestored(entry.key())) {
+              mixed.add(entry);
+            }
+          },
+          progress);
       mixed.flush();
       loader.finish();
       System.out.println("Restored " + progress.summary());

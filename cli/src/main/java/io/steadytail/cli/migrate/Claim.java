@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.data.Clients;
 import io.steadytail.cli.data.Patience;
+import io.steadytail.cli.data.ReservedKeys;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Ownership;
 import io.steadytail.client.SteadytailClient;
@@ -27,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  * <p>It changes only by compare-and-set, and no holder's value ever returns. No clock takes part.
  */
 final class Claim implements Ownership {
-  static final String NAME = "steadytail:migration";
+  static final String NAME = ReservedKeys.MIGRATION;
 
   private static final byte[] KEY = NAME.getBytes(UTF_8);
 
@@ -35,9 +36,9 @@ final class Claim implements Ownership {
 
   /**
    * @param command {@code import} or {@code export}
-   * @param place the Redis, and the cluster, since a backup or a standby has the key too
+   * @param cluster its id, since a standby has the key too
    */
-  record Job(String command, String pattern, String place) {}
+  record Job(String command, String pattern, String redis, String cluster) {}
 
   /** Until it has begun, it is only checking whether it may, and anybody may replace it. */
   private record Holder(Job job, String id, boolean hasBegun) {}
@@ -50,10 +51,9 @@ final class Claim implements Ownership {
   Claim(SteadytailClient client, String command, Scope scope, RedisOptions redis) {
     cluster = client.withTimeout(READ_TIMEOUT);
     patience = new Patience(client);
-    String place =
-        "%s/%d and cluster %s"
-            .formatted(redis.address(), redis.database(), Clients.mapOf(client).clusterId());
-    own = new Holder(new Job(command, scope.pattern(), place), UUID.randomUUID().toString(), true);
+    String id = String.valueOf(Clients.mapOf(client).clusterId());
+    var job = new Job(command, scope.pattern(), redis.address() + "/" + redis.database(), id);
+    own = new Holder(job, UUID.randomUUID().toString(), true);
     held = encode(own);
   }
 
@@ -131,11 +131,10 @@ final class Claim implements Ownership {
             .filter(Holder::hasBegun)
             .map(Holder::job)
             .orElse(null);
-    if (job != null
-        && !(job.command.equals(own.job.command) && job.pattern.equals(own.job.pattern))) {
+    if (job != null && job.cluster.equals(own.job.cluster) && !job.equals(own.job)) {
       throw new CommandFailure(
-          "an %s of '%s' between %s is under way; cut it over, or abandon it with DEL %s"
-              .formatted(job.command, job.pattern, job.place, NAME));
+          "an %s of '%s' with Redis at %s is under way; cut it over, or abandon it with DEL %s"
+              .formatted(job.command, job.pattern, job.redis, NAME));
     }
     return own.job.equals(job);
   }

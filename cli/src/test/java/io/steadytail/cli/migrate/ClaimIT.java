@@ -160,6 +160,32 @@ class ClaimIT {
     assertThatThrownBy(first::release).hasMessageContaining("or ended it");
   }
 
+  @Test
+  void aFollowerOfAnotherRedisLeavesTheRunningOneAlone() {
+    Claim first = newClaim();
+    first.take(() -> {});
+
+    assertThatThrownBy(() -> newClaim("redis://" + url + "/1").take(() -> {}))
+        .hasMessageContaining("under way");
+    first.check();
+  }
+
+  /** A supervisor may restart the follower, which would resume over the applications' writes. */
+  @Test
+  void aRestoreDoesNotBringAFinishedMigrationBack() {
+    Claim first = newClaim();
+    first.take(() -> {});
+    client.put(KEY, OLD);
+    cluster.run("backup", dir.resolve("backup")).succeeded();
+    first.release();
+    client.delete(KEY);
+
+    cluster.run("restore", "--overwrite", dir.resolve("backup")).succeeded();
+
+    assertThat(client.get(KEY)).isEqualTo(OLD);
+    assertThat(newClaim().isUnderWay()).isFalse();
+  }
+
   private void migrate() {
     Claim successor = newClaim();
     successor.take(() -> {});
@@ -167,8 +193,12 @@ class ClaimIT {
   }
 
   private Claim newClaim() {
+    return newClaim(url);
+  }
+
+  private Claim newClaim(String redis) {
     return new Claim(
-        client, "import", new Scope("*"), CommandLine.populateCommand(new RedisOptions(), url));
+        client, "import", new Scope("*"), CommandLine.populateCommand(new RedisOptions(), redis));
   }
 
   private byte[] aSet() {

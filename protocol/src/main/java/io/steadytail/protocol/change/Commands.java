@@ -6,6 +6,7 @@ import io.steadytail.protocol.change.Command.Expire;
 import io.steadytail.protocol.change.Command.Put;
 import io.steadytail.protocol.collection.KeysVerb;
 import io.steadytail.protocol.collection.PagesMissing;
+import io.steadytail.protocol.collection.Paging;
 import io.steadytail.protocol.collection.Work;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -81,7 +82,8 @@ public final class Commands {
 
   /** The pages of a collection that they are sure or likely to need. */
   public static BitSet pagesOf(List<Command> commands, int pageCount, int length) {
-    boolean mayBePacked = length <= Limits.MAX_CHANGED_VALUE_BYTES;
+    boolean mayBePacked =
+        length <= Limits.MAX_CHANGED_VALUE_BYTES && pageCount <= Paging.MOST_PAGES_READ;
     var numbers = new BitSet();
     for (Command command : commands) {
       if (command instanceof Command.Typed typed) {

@@ -47,7 +47,9 @@ public record Content(
   public boolean isOnlyInPages() {
     return type.isPaged()
         || (pages != null
-            && (valueBytes > Limits.MAX_CHANGED_VALUE_BYTES || pages.count() > Table.MAX_SIZE));
+            && (valueBytes > Limits.MAX_CHANGED_VALUE_BYTES
+                || pages.count() > Table.MAX_SIZE
+                || !pages.canBeReadWhole()));
   }
 
   /** Of a string. */

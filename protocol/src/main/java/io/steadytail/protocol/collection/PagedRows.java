@@ -149,6 +149,11 @@ public final class PagedRows implements StoredRows {
     return new PagedRows(last, head, packedBytes, changed, moves);
   }
 
+  /** A collection that has shrunk can be small, and still have too many pages for that. */
+  public boolean canBeReadWhole() {
+    return stored.isAllRead() || (stored.mayGetMore && stored.pageCount <= Paging.MOST_PAGES_READ);
+  }
+
   private RuntimeException lacking(BitSet numbers) {
     return stored.mayGetMore ? new PagesMissing(stored.source, numbers) : new Work.Exhausted();
   }

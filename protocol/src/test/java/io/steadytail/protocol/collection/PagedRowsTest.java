@@ -93,6 +93,20 @@ class PagedRowsTest {
     assertThat(mostPages).isGreaterThan(4);
   }
 
+  /** Trimming leaves such a one. Replicas pack a value outside any guard, and would exit. */
+  @Test
+  void aSmallCollectionWithMorePagesThanCanBeReadIsNotPacked() {
+    int pages = Paging.MOST_PAGES_READ + 1;
+    byte[] head = new PagedRows.Head(100, 100).encode();
+    var read = new Patch(Version.ABSENT, 0, pages, 5000, head, new TreeMap<>(), Patch.NO_NOTES);
+    PagedRows rows = PagedRows.of(ValueType.HASH, Version.ABSENT, read, PagedRows.Source.NONE);
+    Content trimmed = Content.of(rows.withNoMoreToCome(), Item.NEVER);
+
+    assertThat(trimmed.packed().value()).isNull();
+    assertThat(trimmed.isOnlyInPages()).isTrue();
+    assertThat(Commands.pagesOf(List.of(new Command.Look(true)), pages, 5000).isEmpty()).isTrue();
+  }
+
   @Test
   void aChangeOfOneMemberReadsAndWritesAboutOnePage() {
     names = 30_000;

@@ -1,0 +1,15 @@
+# A restore brought a finished migration back, and a refused follower ended a running one
+
+**Fixed.** Neither was released.
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A backup from before a cutover was restored. A supervisor's next start of the follower then resumed, and undid 200 of 200 new writes. Separately, a follower with another URL was refused, but the running one lost its claim.
+
+**Cause.** The claim is a key, and `restore` wrote it like any other. And a claim for another Redis was taken for one that had come from another cluster, and replaced.
+
+**Fix.** `restore` leaves that key out, which covers backups that already have it. A claim names its cluster by itself, and any other migration of this cluster is refused.
+
+**Cost.** After a restore, an unfinished migration must start anew, with `--overwrite`.
+
+**Tests.** `ClaimIT.aRestoreDoesNotBringAFinishedMigrationBack` and `aFollowerOfAnotherRedisLeavesTheRunningOneAlone`. Both failed without the fix.
