@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -188,11 +189,7 @@ final class DialledLink implements Link {
 
   private Runnable prepare(List<InetAddress> addresses) {
     try {
-      Tls tls = network.access().tls();
-      if (tls != null) {
-        tls.beforeDialling();
-      }
-      Credentials credentials = network.access().credentials();
+      Credentials credentials = latestCredentials();
       return () -> {
         addresses.forEach(address -> untried.add(() -> connect(address, credentials)));
         tryNextAddress();
@@ -203,6 +200,16 @@ final class DialledLink implements Link {
         lost();
       };
     }
+  }
+
+  /** The authorities are read last, so that a new password never meets older ones. */
+  private @Nullable Credentials latestCredentials() {
+    Credentials credentials = network.access().credentials();
+    Tls tls = network.access().tls();
+    if (tls != null) {
+      tls.refreshIfClient();
+    }
+    return credentials;
   }
 
   private void tryNextAddress() {
@@ -272,6 +279,7 @@ final class DialledLink implements Link {
   /** One socket of the link. */
   private final class Attempt extends Connection {
     private final @Nullable Credentials signIn;
+    private BooleanSupplier standing = () -> false;
     private boolean welcomed;
     private boolean unanswered;
     private boolean midMessage;
@@ -297,10 +305,21 @@ final class DialledLink implements Link {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
         if (Tls.peerIsNode(channel)) {
-          sayHello(signIn);
+          standing = Objects.requireNonNull(network.access().tls()).standingOf(channel);
+          network.standings().watch(channel, standing);
+          ifTrusted(() -> sayHello(signIn));
         } else {
           object("its certificate is not a node's");
         }
+      }
+    }
+
+    /** Links close a few at a time, and no password may leave on one that awaits its turn. */
+    private void ifTrusted(Runnable tell) {
+      if (!standing.getAsBoolean()) {
+        object("its certificate is no longer trusted");
+      } else if (isOpen()) {
+        tell.run();
       }
     }
 
@@ -394,12 +413,8 @@ final class DialledLink implements Link {
 
     private Runnable prepareSignIn() {
       try {
-        Credentials latest = Objects.requireNonNull(network.access().credentials());
-        return () -> {
-          if (isOpen()) {
-            Frames.writeSignIn(output(), latest);
-          }
-        };
+        Credentials latest = Objects.requireNonNull(latestCredentials());
+        return () -> ifTrusted(() -> Frames.writeSignIn(output(), latest));
       } catch (RuntimeException failure) {
         return () -> object("there is no password to sign in with again: " + failure);
       }

@@ -16,6 +16,7 @@ import io.steadytail.protocol.net.Rights;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -152,12 +153,16 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     Rights anonymous = listener.authenticator().anonymous();
     Credentials credentials = hello.credentials();
     if (tls != null && Tls.peerIsNode(channel)) {
-      listener.standings().watch(channel, tls.standingOf(channel));
-      toLane(hello, Rights.NODE);
+      asNode(hello, tls.standingOf(channel));
     } else if (anonymous != null) {
       toLane(hello, anonymous);
     } else if (credentials == null) {
-      refuse("a user name and a password are required");
+      // TLS leaves out a certificate whose authority the other end has not named.
+      refuse(
+          "a user name and a password are required"
+              + (hello.staff()
+                  ? ", or a node's certificate from an authority that it trusts"
+                  : ""));
     } else {
       stopReading();
       listener
@@ -171,6 +176,15 @@ final class Doorway extends ChannelInboundHandlerAdapter {
                           busy == null
                               ? () -> checked(hello, credentials, rights)
                               : () -> refuse("too many sign-ins are waiting")));
+    }
+  }
+
+  private void asNode(Hello hello, BooleanSupplier standing) {
+    if (standing.getAsBoolean()) {
+      listener.standings().watch(channel, standing);
+      toLane(hello, Rights.NODE);
+    } else {
+      refuse("it no longer trusts this node's certificate");
     }
   }
 

@@ -44,6 +44,7 @@ public final class NettyNetwork implements Network {
   private final Map<Endpoint, Trunk> trunks = new LinkedHashMap<>();
   private final Soundings soundings = new Soundings();
   private final HandOver handOver;
+  private final Standings standings;
 
   private volatile @Nullable Receiver listener;
   private volatile @Nullable UdpSocket socket;
@@ -67,6 +68,7 @@ public final class NettyNetwork implements Network {
     this.cluster = cluster;
     this.access = access;
     handOver = new HandOver(loop);
+    standings = new Standings(loop);
     loggedNanos = loop.nowNanos() - LOG_GAP_NANOS;
   }
 
@@ -216,6 +218,11 @@ public final class NettyNetwork implements Network {
     return listener;
   }
 
+  /** Watches the links that this loop dialled. */
+  Standings standings() {
+    return standings;
+  }
+
   HandOver handOver() {
     return handOver;
   }
@@ -295,6 +302,10 @@ public final class NettyNetwork implements Network {
   private void tick() {
     dialled.forEach(DialledLink::tick);
     trunks.values().forEach(Trunk::tick);
+    Tls tls = access.tls();
+    if (tls != null && !dialled.isEmpty()) {
+      tls.followIfClient();
+    }
     if (gathering != null) {
       soundings.tick(trunks.values());
       if (++ticks % TICKS_PER_SAMPLE == 0) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandlerFactory;
@@ -108,6 +109,15 @@ public final class Sockets {
     // BBR paces bursts, and cuts the window to four packets for 200 ms every ten seconds. Reno does
     // neither, and Linux lets every user choose it unless it is told otherwise.
     tune(channel, "reno");
+  }
+
+  /**
+   * Closes it without the farewell of TLS, which a peer can hold up for seconds by not reading. Any
+   * thread may call it.
+   */
+  static void cut(Channel channel) {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    var unused = first == null ? channel.close() : first.close();
   }
 
   static void tune(Channel channel, String congestionControl) {

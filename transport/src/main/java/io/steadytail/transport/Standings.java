@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
- * Closes native connections whose user or authority has been withdrawn, and with a trunk its
- * datagrams. It lives on the listener's loop.
+ * Closes native connections whose user or certificate is no longer trusted, and with a trunk its
+ * datagrams. A listener has one for those that it accepted, and each loop for those that it
+ * dialled.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Closing can't fail in a way that matters.
 final class Standings {
   private static final long SWEEP_NANOS = 250_000_000;
 
@@ -43,7 +43,7 @@ final class Standings {
             .map(Map.Entry::getKey)
             .toList();
     mostDue = due.isEmpty() ? 0 : Math.max(mostDue, due.size());
-    due.stream().limit(Math.ceilDiv(mostDue, SWEEPS_TO_CLOSE_ALL)).forEach(Channel::close);
+    due.stream().limit(Math.ceilDiv(mostDue, SWEEPS_TO_CLOSE_ALL)).forEach(Sockets::cut);
     if (!standings.isEmpty()) {
       loop.schedule(SWEEP_NANOS, this::sweep);
     }

@@ -14,6 +14,8 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
@@ -22,13 +24,19 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * TLS from PEM files, which may change: each new connection uses the latest that work. A dialler
- * checks the host name, and that the certificate is a node's.
+ * checks the host name, and that the certificate is a node's. A link lasts only while the latest
+ * files would accept its peer, whichever end dialled.
  */
 public final class Tls {
   /** The organisational unit that marks a node, since an authority may sign for others too. */
   public static final String NODE_UNIT = "steadytail-node";
 
+  private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Reloaded<TlsContexts> contexts;
+  private final KnownNodes nodes;
+  private final AtomicBoolean looking = new AtomicBoolean();
+  private volatile long lookedNanos = System.nanoTime();
 
   private interface Setup {
     TlsContexts trusting(List<X509Certificate> authorities) throws IOException;
@@ -51,9 +59,13 @@ public final class Tls {
     } catch (IOException cause) {
       throw new IllegalArgumentException("can't set up TLS: " + cause.getMessage(), cause);
     }
+    nodes = new KnownNodes(contexts::get);
   }
 
-  /** For a client, which has no certificate of its own. The file is read before each connection. */
+  /**
+   * For a client, which has no certificate of its own. The file is read before each connection, and
+   * every second while there is one.
+   */
   public static Tls trusting(Path authority) {
     return new Tls(authority, List.of(), TlsContexts::trusting);
   }
@@ -82,6 +94,7 @@ public final class Tls {
   /** Reads the files again, so it may block. Returns false if it had to keep earlier ones. */
   public boolean refresh() {
     contexts.refresh();
+    nodes.review();
     return !contexts.isRefused();
   }
 
@@ -96,12 +109,34 @@ public final class Tls {
   }
 
   /**
-   * A server refreshes on a thread of its own, so that a hung disk can't keep it from its peers.
+   * It may block. A server refreshes on a thread of its own, so that a hung disk can't keep it from
+   * its peers.
    */
-  void beforeDialling() {
-    if (contexts.get().accepting() == null) {
-      contexts.refresh();
+  void refreshIfClient() {
+    if (isClient()) {
+      refresh();
     }
+  }
+
+  /** The same once a second, away from the caller. Loops call it while they have links. */
+  void followIfClient() {
+    if (isClient()
+        && System.nanoTime() - lookedNanos >= LOOK_NANOS
+        && looking.compareAndSet(false, true)) {
+      SideThreads.DIALLING.execute(
+          () -> {
+            try {
+              refresh();
+            } finally {
+              lookedNanos = System.nanoTime();
+              looking.set(false);
+            }
+          });
+    }
+  }
+
+  private boolean isClient() {
+    return contexts.get().accepting() == null;
   }
 
   /** Key exchange takes milliseconds, so it runs away from the loop. */
@@ -124,10 +159,11 @@ public final class Tls {
   }
 
   /**
-   * Says whether the peer's certificates are still trusted. It checks again when the files change.
+   * Says whether the certificates of a peer that {@link #peerIsNode is a node} are still trusted.
+   * Ask it before the first word too, since the handshake may have used earlier files.
    */
   BooleanSupplier standingOf(Channel channel) {
-    return new Standing(certificatesOf(channel));
+    return nodes.standingOf(certificatesOf(channel));
   }
 
   static boolean peerIsNode(Channel channel) {
@@ -160,25 +196,5 @@ public final class Tls {
     return certificates.stream()
         .map(each -> each.getNotAfter().toInstant())
         .min(Instant::compareTo);
-  }
-
-  private final class Standing implements BooleanSupplier {
-    private final List<X509Certificate> shown;
-    private List<X509Certificate> judgedBy = List.of();
-    private boolean trusted;
-
-    Standing(List<X509Certificate> shown) {
-      this.shown = shown;
-    }
-
-    @Override
-    public boolean getAsBoolean() {
-      TlsContexts now = contexts.get();
-      if (!now.authorities().equals(judgedBy)) {
-        judgedBy = now.authorities();
-        trusted = now.trustsDialler(shown);
-      }
-      return trusted;
-    }
   }
 }

@@ -98,7 +98,8 @@ record TlsContexts(
     return this;
   }
 
-  boolean trustsDialler(List<X509Certificate> shown) {
+  /** A node's certificate is for both client and server use, so either check would do. */
+  boolean trustsNode(List<X509Certificate> shown) {
     try {
       var store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
