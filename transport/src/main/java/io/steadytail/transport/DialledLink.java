@@ -257,6 +257,7 @@ final class DialledLink implements Link {
     channel.pipeline().addLast(candidate);
     channel.closeFuture().addListener(ignored -> loop.execute(() -> onSocketClosed(candidate)));
     loop.eventLoop().register(channel);
+    network.count(channel);
     channel
         .connect(new InetSocketAddress(address, to.port()))
         .addListener(

@@ -12,7 +12,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Rights;
+import io.steadytail.transport.Headcount.Kind;
+import io.steadytail.transport.Strangers.Stage;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -80,6 +83,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     if (decided || awaitedHandshake != null || !held.isReadable()) {
       return;
     }
+    listener.headcount().advance(channel, Stage.HEARD);
     byte first = held.getByte(held.readerIndex());
     Tls tls = listener.tls();
     if (tls != null && !encrypted && first == TLS_HANDSHAKE) {
@@ -115,21 +119,31 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     encrypted = true;
     channel.config().setAutoRead(true);
     var handler = tls.accept(context.alloc());
-    handler.handshakeFuture().addListener(ignored -> stopDeadline());
+    handler.handshakeFuture().addListener(ignored -> onEncrypted());
     channel.pipeline().addFirst(handler);
     channel.pipeline().fireChannelRead(takeHeld()).fireChannelReadComplete();
   }
 
+  private void onEncrypted() {
+    stopDeadline();
+    listener.headcount().advance(channel, Stage.ENCRYPTED);
+  }
+
   private void toFront() {
     Listener.Front front = fronts.get();
+    Headcount headcount = listener.headcount();
     if (front == null) {
       channel.close();
-    } else if (!listener.headcount().admit(channel, false)) {
-      turnAway(Unpooled.copiedBuffer("-ERR max number of clients reached\r\n", US_ASCII));
-    } else {
-      forFront = true;
-      moveTo(front.loop(), () -> front.install().accept(channel));
+      return;
+    } else if (listener.authenticator().anonymous() == null) {
+      // The front hears its password, and it stays a stranger until then.
+      channel.attr(Visitor.PLACE).set(isSignedIn -> headcount.admitWhile(channel, isSignedIn));
+    } else if (!headcount.admit(channel, Kind.CLIENT)) {
+      turnAway(Unpooled.copiedBuffer("-" + Visitor.NO_PLACE + "\r\n", US_ASCII));
+      return;
     }
+    forFront = true;
+    moveTo(front.loop(), () -> front.install().accept(channel));
   }
 
   private void readHello(boolean lacksTls) {
@@ -209,12 +223,14 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     Keepalive.OTHER.applyTo(channel);
     NettyNetwork lane =
         hello.lane() == Trunk.LANE ? listener.nextHome() : listener.lane(hello.lane());
+    Kind kind = kindOf(hello, rights);
     if (lane == null) {
       refuse("it is not a node, or has no shard " + hello.lane());
-    } else if (!listener
-        .headcount()
-        .admit(channel, hello.staff() && rights.include(Rights.ADMIN))) {
-      refuse("it has too many clients");
+    } else if (!listener.headcount().admit(channel, kind)) {
+      refuse(
+          kind == Kind.CLIENT
+              ? "it has too many clients"
+              : "its limit on open files is too low for the cluster's own links");
     } else if (hello.lane() != Trunk.LANE) {
       moveTo(lane.loop(), () -> lane.accept(channel, hello, rights, signIn, lane.listener()));
     } else if (channel.isActive()) {
@@ -222,6 +238,13 @@ final class Doorway extends ChannelInboundHandlerAdapter {
           lane.listener() == null ? null : new Session(channel, rights, lane, listener.shards());
       moveTo(lane.loop(), () -> lane.accept(channel, hello, rights, signIn, session));
     }
+  }
+
+  private static Kind kindOf(Hello hello, Rights rights) {
+    if (!hello.staff() || !rights.include(Rights.ADMIN)) {
+      return Kind.CLIENT;
+    }
+    return hello.lane() == Endpoint.CONTROL ? Kind.CONTROL : Kind.STAFF;
   }
 
   private void moveTo(NettyLoop target, Runnable install) {
@@ -247,6 +270,9 @@ final class Doorway extends ChannelInboundHandlerAdapter {
                   target.guarded(() -> arrive(install));
                 }
               });
+    } else {
+      // It gave way while it belonged to no loop, so Netty won't free what its handlers hold.
+      channel.pipeline().toMap().values().forEach(channel.pipeline()::remove);
     }
   }
 
@@ -297,14 +323,6 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     ByteBuf bytes = held;
     held = Unpooled.EMPTY_BUFFER;
     return bytes;
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    if (listener.loop().inLoop()) {
-      listener.headcount().leave(channel);
-    }
-    context.fireChannelInactive();
   }
 
   @Override

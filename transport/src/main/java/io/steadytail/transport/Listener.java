@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Listener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
+  private static final long REVIEW_NANOS = 1_000_000_000;
 
   /**
    * Serves Redis connections. {@code install} runs on the loop, and adds handlers to a channel.
@@ -62,6 +63,7 @@ public final class Listener implements AutoCloseable {
     this.loop = loop;
     standings = new Standings(loop);
     handshakes = new Handshakes(loop);
+    lanes.values().forEach(lane -> lane.countIn(headcount));
   }
 
   /**
@@ -78,7 +80,8 @@ public final class Listener implements AutoCloseable {
     return open(address, tls, authenticator, lanes, fronts, Headcount.USUAL_LIMIT, onFatal);
   }
 
-  static Listener open(
+  /** The same, with so many places in all. */
+  public static Listener open(
       InetSocketAddress address,
       @Nullable Tls tls,
       Authenticator authenticator,
@@ -95,6 +98,7 @@ public final class Listener implements AutoCloseable {
             fronts,
             new Headcount(mostConnections),
             new NettyLoop("listener", onFatal));
+    listener.loop.execute(listener::reviewPlaces);
     listener.port = listener.bind(address, listener::nextFront);
     listener.shards.forEach(shard -> shard.loop().spaceTurns());
     listener.bindDatagrams(new InetSocketAddress(address.getAddress(), listener.port));
@@ -166,6 +170,11 @@ public final class Listener implements AutoCloseable {
     Sockets.tune(channel);
     channel.pipeline().addLast(new Doorway(this, channel, front));
     headcount.arrive(channel);
+  }
+
+  private void reviewPlaces() {
+    headcount.review();
+    loop.schedule(REVIEW_NANOS, this::reviewPlaces);
   }
 
   Standings standings() {

@@ -23,8 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One loop's links. A client's links to shards are {@link ShardLink}s, and all others are TCP
- * streams. Closing the loop closes them.
+ * One loop's links. A client's links to shards are {@link ShardLink}s, as are those that a node
+ * opens {@linkplain #connectSparingly sparingly}, and all others are TCP streams. Closing the loop
+ * closes them.
  */
 public final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
@@ -41,13 +42,14 @@ public final class NettyNetwork implements Network {
   private final Access access;
   private final Set<DialledLink> dialled = new LinkedHashSet<>();
 
-  private final Map<Endpoint, Trunk> trunks = new LinkedHashMap<>();
+  private final Map<Trunk.Id, Trunk> trunks = new LinkedHashMap<>();
   private final Soundings soundings = new Soundings();
   private final HandOver handOver;
   private final Standings standings;
 
   private volatile @Nullable Receiver listener;
   private volatile @Nullable UdpSocket socket;
+  private volatile @Nullable Headcount headcount;
   private long turn;
   private int askedInTurn;
   private volatile String name = Endpoint.ANYBODY;
@@ -80,9 +82,23 @@ public final class NettyNetwork implements Network {
     if (staff || to.lane() == Endpoint.CONTROL || to.lane() == Endpoint.BROKER) {
       return stream(to, receiver);
     }
-    var node = new Endpoint(to.host(), to.port(), Trunk.LANE, to.node());
-    Link link = trunks.computeIfAbsent(node, ignored -> new Trunk(this, node)).attach(to, receiver);
+    Link link = attach(to, receiver, 0);
     return link == null ? stream(to, receiver) : link;
+  }
+
+  /** A second link to one shard gets a second trunk, which the other shards' second links share. */
+  @Override
+  public Link connectSparingly(Endpoint to, Receiver receiver) {
+    Link link = null;
+    for (int number = 0; link == null; number++) {
+      link = attach(to, receiver, number);
+    }
+    return link;
+  }
+
+  private @Nullable Link attach(Endpoint to, Receiver receiver, int number) {
+    var id = new Trunk.Id(new Endpoint(to.host(), to.port(), Trunk.LANE, to.node()), number);
+    return trunks.computeIfAbsent(id, ignored -> new Trunk(this, id)).attach(to, receiver);
   }
 
   DialledLink stream(Endpoint to, Receiver receiver) {
@@ -231,6 +247,18 @@ public final class NettyNetwork implements Network {
     return socket;
   }
 
+  /** From now on, the sockets that it dials take places of this node's. */
+  void countIn(Headcount places) {
+    headcount = places;
+  }
+
+  void count(Channel dialling) {
+    Headcount places = headcount;
+    if (places != null) {
+      places.dial(dialling);
+    }
+  }
+
   void serveOn(UdpSocket bound) {
     socket = bound;
   }
@@ -274,8 +302,8 @@ public final class NettyNetwork implements Network {
     }
   }
 
-  void forgetTrunk(Endpoint node) {
-    trunks.remove(node);
+  void forgetTrunk(Trunk.Id id) {
+    trunks.remove(id);
   }
 
   void forget(DialledLink link) {

@@ -107,6 +107,10 @@ final class ShardLink implements Link {
     }
   }
 
+  boolean hasStream() {
+    return stream != null;
+  }
+
   void opened(@Nullable Flow given) {
     flow = given;
     if (!up) {
@@ -167,7 +171,7 @@ final class ShardLink implements Link {
   }
 
   private void dial() {
-    if (up && stream == null) {
+    if (up && stream == null && trunk.allowsAnotherStream()) {
       stream = network.stream(to, new OwnStream());
     }
   }

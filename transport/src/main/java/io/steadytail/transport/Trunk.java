@@ -23,8 +23,14 @@ final class Trunk implements Receiver, Soundings.Path {
   /** The lane that a trunk's hello names. */
   static final int LANE = -2;
 
+  /** A node has as many loops as shards, so a stream for each would make their square. */
+  private static final int MOST_STREAMS_OF_A_NODE = 2;
+
+  /** The node that it leads to, and which of this loop's trunks to that node it is. */
+  record Id(Endpoint node, int number) {}
+
   private final NettyNetwork network;
-  private final Endpoint to;
+  private final Id id;
   private final DialledLink link;
   private final long rank;
   private final Map<Integer, ShardLink> shards = new LinkedHashMap<>();
@@ -35,11 +41,11 @@ final class Trunk implements Receiver, Soundings.Path {
   private int datagramsInTick;
   private int datagramsInLastTick;
 
-  Trunk(NettyNetwork network, Endpoint to) {
+  Trunk(NettyNetwork network, Id id) {
     this.network = network;
-    this.to = to;
+    this.id = id;
     rank = network.loop().random().nextLong();
-    link = network.stream(to, this);
+    link = network.stream(id.node(), this);
   }
 
   /** Returns null if that shard has a link here already. */
@@ -58,8 +64,13 @@ final class Trunk implements Receiver, Soundings.Path {
     if (shards.isEmpty()) {
       forgetSession();
       link.close();
-      network.forgetTrunk(to);
+      network.forgetTrunk(id);
     }
+  }
+
+  boolean allowsAnotherStream() {
+    return !network.isStaff()
+        || shards.values().stream().filter(ShardLink::hasStream).count() < MOST_STREAMS_OF_A_NODE;
   }
 
   VersionRange versions() {
@@ -168,8 +179,9 @@ final class Trunk implements Receiver, Soundings.Path {
   }
 
   private @Nullable Flow flowTo(int lane) {
+    // A node's socket is its shard's own, on which replies for another shard would not arrive.
     UdpSocket socket =
-        pass == null || pass.datagramBytes() <= 2 * Flow.HEADER_BYTES
+        pass == null || network.isStaff() || pass.datagramBytes() <= 2 * Flow.HEADER_BYTES
             ? null
             : network.clientSocket();
     if (pass != null && socket != null && !flows.containsKey(lane)) {

@@ -1,12 +1,11 @@
 package io.steadytail.engine.files;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.steadytail.core.Loop;
+import io.steadytail.core.OpenFiles;
 import io.steadytail.core.disk.Completion;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.core.disk.DiskFile;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,15 +24,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static final int ALIGNMENT_BYTES = 4096;
   private static final int WRITE_HANDLES = 32;
 
-  /**
-   * Files get a quarter of the descriptors, and deleted ones a sixteenth. Connections need the
-   * rest.
-   */
-  private static final long READ_HANDLES =
-      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-          ? Math.min(unix.getMaxFileDescriptorCount() / 4, Integer.MAX_VALUE)
-          : Integer.MAX_VALUE;
-
   private static final AtomicInteger OPEN_DISKS = new AtomicInteger();
 
   private final Path folder;
@@ -42,7 +32,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Reclaimer reclaimer;
   private final Loop loop;
   private final ChannelFile.Context context;
-  private IntSupplier readHandles = () -> (int) READ_HANDLES / Math.max(1, OPEN_DISKS.get());
+  private Supplier<OpenFiles> share =
+      () -> OpenFiles.OF_THIS_PROCESS.dividedAmong(OPEN_DISKS.get());
   private volatile boolean made;
   private volatile @Nullable Ring ring;
 
@@ -58,12 +49,12 @@ public final class FileDisk implements Disk, AutoCloseable {
         new Reclaimer(
             "io-" + this.folder.getFileName() + "-reclaim",
             this.folder.toFile()::getUsableSpace,
-            () -> readHandles.getAsInt() / 4);
+            () -> share.get().forDeleted());
     context =
         new ChannelFile.Context(
             threads,
-            new Handles(threads, () -> readHandles.getAsInt()),
-            new Handles(threads, () -> Math.min(WRITE_HANDLES, readHandles.getAsInt())));
+            new Handles(threads, () -> share.get().forReading()),
+            new Handles(threads, () -> Math.min(WRITE_HANDLES, share.get().forWriting())));
     OPEN_DISKS.incrementAndGet();
   }
 
@@ -75,9 +66,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  /** Replaces this folder's share of the process's descriptors. Call it before any other method. */
+  /**
+   * Replaces this folder's share with one that reads so many files. Call it before any other
+   * method.
+   */
   public void keepOpenAtMost(int files) {
-    readHandles = () -> files;
+    share = () -> new OpenFiles(4 * files);
   }
 
   @Override

@@ -8,6 +8,14 @@ public interface Network {
   /** Starts connecting, and returns a link that is not up yet. */
   Link connect(Endpoint to, Receiver receiver);
 
+  /**
+   * The same for a coordinator's link to a shard that it seldom needs. Such links to one node share
+   * a socket, and may drop or reorder messages as a client's do.
+   */
+  default Link connectSparingly(Endpoint to, Receiver receiver) {
+    return connect(to, receiver);
+  }
+
   /** Names who hears from the links that others open to this loop's lane. */
   void listen(Receiver receiver);
 

@@ -45,8 +45,8 @@ public final class Session {
   byte @Nullable [] libraryVersion;
 
   private final Visitor visitor;
-  private @Nullable Rights rights;
-  private BooleanSupplier standing = () -> true;
+  private volatile @Nullable Rights rights;
+  private volatile BooleanSupplier standing = () -> true;
   private @Nullable Transaction transaction;
   private @Nullable Watching watching;
   private String identity;
@@ -308,8 +308,13 @@ public final class Session {
     }
     rights = granted.get();
     user = credentials.user();
-    standing = host.authenticator().standing(credentials, rights);
-    return welcome.get();
+    standing = host.authenticator().standing(credentials, granted.get());
+    if (visitor.place().holdWhile(() -> !isAnonymous() && standing.getAsBoolean())) {
+      return welcome.get();
+    }
+    signOut();
+    end();
+    return Resp.error(Visitor.NO_PLACE);
   }
 
   private void signOut() {

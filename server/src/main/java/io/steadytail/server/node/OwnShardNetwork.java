@@ -46,6 +46,27 @@ final class OwnShardNetwork implements Network {
     others.listen(receiver);
   }
 
+  /**
+   * The way out for the shard's coordinator. Its keys live on the shards that have its number. It
+   * needs the others only for scans, transactions and overflow, and a socket from every shard to
+   * every shard of the cluster would use up the nodes' files.
+   */
+  Network forCoordinator() {
+    return new Network() {
+      @Override
+      public Link connect(Endpoint to, Receiver receiver) {
+        return to.lane() == self.lane()
+            ? OwnShardNetwork.this.connect(to, receiver)
+            : others.connectSparingly(to, receiver);
+      }
+
+      @Override
+      public void listen(Receiver receiver) {
+        throw new UnsupportedOperationException("a coordinator only dials");
+      }
+    };
+  }
+
   /** Both ends of a link. It is up from when the shard listens until either end closes it. */
   private final class Pair {
     private final End dialled = new End(MAX_WAITING_REQUESTS);

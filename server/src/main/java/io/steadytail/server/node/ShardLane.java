@@ -15,7 +15,6 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Endpoint;
-import io.steadytail.protocol.net.Network;
 import io.steadytail.replica.Provenance;
 import io.steadytail.replica.Shard;
 import io.steadytail.replica.ShardReplicas.MoveListener;
@@ -63,14 +62,15 @@ final class ShardLane {
     this.settings = settings;
     this.scheduler = scheduler;
     lane.network().answerTo(settings.name());
-    Network network =
+    var network =
         new OwnShardNetwork(
             lane.loop(),
             lane.network(),
             new Endpoint(settings.host(), settings.port(), index, settings.name()));
     peers = new PeersAtVersion(network, maps);
     coordinator =
-        new Coordinator(lane.loop(), network, maps, settings.coordinator()).sharingArrays();
+        new Coordinator(lane.loop(), network.forCoordinator(), maps, settings.coordinator())
+            .sharingArrays();
   }
 
   Loop loop() {

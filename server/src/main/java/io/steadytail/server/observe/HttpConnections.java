@@ -8,6 +8,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.steadytail.core.OpenFiles;
 import io.steadytail.transport.Keepalive;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -21,7 +22,7 @@ import java.util.function.Function;
 @SuppressWarnings("FutureReturnValueIgnored") // Closing can't fail.
 final class HttpConnections extends ChannelInitializer<Channel> {
   /** Half are for those that have asked, so that neither kind can push out the other. */
-  static final int MAX_OPEN = 192;
+  static final int MAX_OPEN = Math.clamp(OpenFiles.OF_THIS_PROCESS.forHttp(), 8, 192);
 
   private final SequencedSet<Channel> silent = new LinkedHashSet<>();
   private final Handlers handlers;
