@@ -14,6 +14,7 @@ import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.net.Rights;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -263,9 +264,22 @@ final class DialledLink implements Link {
         .addListener(
             connected -> {
               if (!connected.isSuccess()) {
+                network.unreachable(to);
                 channel.close();
               }
             });
+  }
+
+  private static String explain(SSLException failure) {
+    if (failure instanceof NotSslRecordException) {
+      return "it does not use TLS";
+    }
+    return failure.getCause() instanceof CertificateException refused
+        ? "TLS failed: its certificate is from an authority that is not trusted here, has expired,"
+            + " or names another host ("
+            + refused.getMessage()
+            + ")"
+        : "TLS failed: " + failure.getMessage();
   }
 
   private void lost() {
@@ -447,10 +461,7 @@ final class DialledLink implements Link {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       // Not a switch on types, which takes milliseconds to link just when a peer has died.
       if (cause.getCause() instanceof SSLException failure) {
-        onObjection(
-            failure instanceof NotSslRecordException
-                ? "it does not use TLS"
-                : "TLS failed: " + failure.getMessage());
+        onObjection(explain(failure));
       }
       super.exceptionCaught(context, cause);
     }

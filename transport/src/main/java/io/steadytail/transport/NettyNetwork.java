@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -43,6 +44,7 @@ public final class NettyNetwork implements Network {
   private final Set<DialledLink> dialled = new LinkedHashSet<>();
 
   private final Map<Trunk.Id, Trunk> trunks = new LinkedHashMap<>();
+  private final Map<String, String> refusalsByAddress = new HashMap<>();
   private final Soundings soundings = new Soundings();
   private final HandOver handOver;
   private final Standings standings;
@@ -115,6 +117,11 @@ public final class NettyNetwork implements Network {
   @Override
   public boolean isReceiving() {
     return dialled.stream().anyMatch(DialledLink::isReceiving);
+  }
+
+  @Override
+  public Optional<String> refusalAt(Endpoint address) {
+    return Optional.ofNullable(refusalsByAddress.get(address.address()));
   }
 
   @Override
@@ -311,6 +318,7 @@ public final class NettyNetwork implements Network {
   }
 
   void refused(Endpoint by, String reason) {
+    refusalsByAddress.put(by.address(), reason);
     refusedBy = by;
     lastRefusal = "can't talk to " + by.address() + ": " + reason;
     if (loop.nowNanos() - loggedNanos >= LOG_GAP_NANOS) {
@@ -319,7 +327,13 @@ public final class NettyNetwork implements Network {
     }
   }
 
+  /** Whatever turned a link down there no longer listens. */
+  void unreachable(Endpoint at) {
+    refusalsByAddress.remove(at.address());
+  }
+
   void welcomed(Endpoint by, Rights rights) {
+    refusalsByAddress.remove(by.address());
     granted = rights;
     if (by.equals(refusedBy)) {
       refusedBy = null;

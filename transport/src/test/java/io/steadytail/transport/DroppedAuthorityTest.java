@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.JdkSslContext;
 import io.steadytail.core.VersionRange;
+import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.transport.ShardedNode.Caller;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -109,6 +111,24 @@ class DroppedAuthorityTest implements Authenticator {
       var hello = new Hello(VersionRange.OF_THIS_RELEASE, null, 0, "n1", true, null);
       socket.getOutputStream().write(ByteBufUtil.getBytes(hello.write(Unpooled.buffer())));
       assertThat(socket.getInputStream().readAllBytes()).asString().contains("no longer trusts");
+    }
+  }
+
+  @Test
+  void aDiallerKnowsWhyUntilTheNodeIsGone() throws Exception {
+    drop();
+    var access = new Access(Tls.trusting(dir.resolve("ca.pem")), null);
+    try (var rig = new Rig(0, leakedNode, this)) {
+      var to = new Endpoint("127.0.0.1", rig.listener.port(), 0);
+      Rig.Peer peer = rig.dial(to, ClusterId.unknown(), access);
+      Supplier<String> refusal = () -> peer.network.refusalAt(to).orElse("");
+      assertThat(peer.next()).isEqualTo("down");
+      assertThat(Rig.on(rig.clientLoop, refusal)).contains("authority that is not trusted here");
+
+      rig.listener.close();
+      while (!Rig.on(rig.clientLoop, refusal).isEmpty()) {
+        assertThat(peer.next()).isEqualTo("down");
+      }
     }
   }
 

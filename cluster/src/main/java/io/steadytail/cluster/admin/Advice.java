@@ -27,8 +27,19 @@ final class Advice {
     outlook = census.outlook();
   }
 
-  /** For nodes that don't answer here. */
+  /** For nodes that don't answer here. A known cause goes before any guess. */
   String onSilence(List<Integer> nodes) {
+    for (int node : nodes) {
+      String refusal = census.refusals.get(node);
+      if (refusal != null) {
+        String cure = "mend what keeps %s out of reach: %s".formatted(census.name(node), refusal);
+        return census.isHeardByLeader(node) ? cure : cure + ". Otherwise, " + guessAtSilence(nodes);
+      }
+    }
+    return guessAtSilence(nodes);
+  }
+
+  private String guessAtSilence(List<Integer> nodes) {
     List<Integer> missed = nodes.stream().filter(node -> !census.isHeardByLeader(node)).toList();
     if (missed.isEmpty()) {
       return "ask again; if this lasts, check this machine's load and its way to "

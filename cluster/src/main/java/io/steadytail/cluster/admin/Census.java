@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class Census {
   final ClusterMap map;
   final NavigableMap<Integer, Report> reports = new TreeMap<>();
+
+  /** Why this process could not talk to some of the silent nodes. */
+  final Map<Integer, String> refusals = new HashMap<>();
+
   private final Map<Integer, Map<Integer, Behind>> behind = new HashMap<>();
   private final Map<Integer, Integer> memberships = new HashMap<>();
   private final Map<Integer, Integer> unaccounted = new HashMap<>();

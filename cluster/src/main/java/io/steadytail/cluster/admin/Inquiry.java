@@ -147,7 +147,7 @@ final class Inquiry {
                       .toList();
               known = reports.isEmpty() ? null : map;
               if (ahead.isEmpty()) {
-                Census now = new Census(map, reports.values());
+                Census now = censusOf(map, reports.values());
                 // A machine that is busy, or has just started this process, misses answers.
                 boolean missedSome =
                     reports.isEmpty()
@@ -163,10 +163,17 @@ final class Inquiry {
                         known = newer;
                         return mayRepeat && !newer.members().equals(map.members())
                             ? census(newer, withFigures, false)
-                            : CompletableFuture.completedFuture(
-                                new Census(newer, reports.values()));
+                            : CompletableFuture.completedFuture(censusOf(newer, reports.values()));
                       });
             });
+  }
+
+  private Census censusOf(ClusterMap map, Collection<Report> reports) {
+    var census = new Census(map, reports);
+    for (Member node : census.silent()) {
+      network.refusalAt(node.control()).ifPresent(why -> census.refusals.put(node.id(), why));
+    }
+    return census;
   }
 
   /**

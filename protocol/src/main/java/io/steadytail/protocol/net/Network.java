@@ -1,6 +1,7 @@
 package io.steadytail.protocol.net;
 
 import io.steadytail.core.VersionRange;
+import java.util.Optional;
 import java.util.UUID;
 
 /** One loop's way to reach others. */
@@ -22,6 +23,11 @@ public interface Network {
   /** Whether any link that this loop dialled {@linkplain Link#isReceiving is receiving}. */
   default boolean isReceiving() {
     return false;
+  }
+
+  /** Why the last attempt at this address failed, if more is known than that nobody answered. */
+  default Optional<String> refusalAt(Endpoint address) {
+    return Optional.empty();
   }
 
   /** Says which node this loop is part of, before it listens. Links for another are refused. */
