@@ -39,4 +39,9 @@ public final class TextFiles {
       throw new IOException(file + " is not UTF-8 text; save it as UTF-8", cause);
     }
   }
+
+  /** Takes the blanks off both ends of each line, where pasting leaves them. */
+  public static String stripLines(String text) {
+    return String.join("\n", text.lines().map(String::strip).toList());
+  }
 }

@@ -11,6 +11,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.steadytail.core.TextFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -160,14 +160,9 @@ record TlsContexts(
     return builder.trustManager(authorities).protocols("TLSv1.3", "TLSv1.2").build();
   }
 
-  /**
-   * PEM is ASCII, and what lies around its blocks may be in any encoding. Blanks come of pasting.
-   */
+  /** PEM is ASCII, and what lies around its blocks may be in any encoding. */
   private static String pemText(byte[] contents) {
-    return new String(contents, ISO_8859_1)
-        .lines()
-        .map(String::strip)
-        .collect(Collectors.joining("\n"));
+    return TextFiles.stripLines(new String(contents, ISO_8859_1));
   }
 
   private static InputStream streamOf(String pem) {

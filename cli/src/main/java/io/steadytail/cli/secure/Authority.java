@@ -197,7 +197,8 @@ public final class Authority {
   }
 
   private <T> T read(String name, Class<T> kind) throws IOException {
-    try (var parser = new PEMParser(new StringReader(TextFiles.read(folder.resolve(name))))) {
+    String pem = TextFiles.stripLines(TextFiles.read(folder.resolve(name)));
+    try (var parser = new PEMParser(new StringReader(pem))) {
       Object content = parser.readObject();
       if (!kind.isInstance(content)) {
         throw new IOException(folder.resolve(name) + " was not written by 'steadytail certs'");

@@ -114,6 +114,18 @@ class EditedFilesTest {
   }
 
   @Test
+  void certificatesAndKeysMayBeIndented() throws IOException {
+    assertThat(run("certs", "--out=" + dir, "a")).isZero();
+    for (String name : List.of("ca.pem", "ca.key", "a.pem", "a.key")) {
+      Path file = dir.resolve(name);
+      Files.writeString(file, Files.readString(file).indent(4));
+    }
+
+    assertThat(tlsOfNode().certificateExpiry()).isPresent();
+    assertThat(run("certs", "--out=" + dir, "b")).isZero();
+  }
+
+  @Test
   void aCommentInAPemFileMayHaveAnyEncoding() throws IOException {
     assertThat(run("certs", "--out=" + dir, "a")).isZero();
     Path file = dir.resolve("ca.pem");
