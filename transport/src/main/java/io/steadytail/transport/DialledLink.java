@@ -14,12 +14,14 @@ import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.net.Rights;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -188,11 +190,7 @@ final class DialledLink implements Link {
 
   private Runnable prepare(List<InetAddress> addresses) {
     try {
-      Tls tls = network.access().tls();
-      if (tls != null) {
-        tls.beforeDialling();
-      }
-      Credentials credentials = network.access().credentials();
+      Credentials credentials = latestCredentials();
       return () -> {
         addresses.forEach(address -> untried.add(() -> connect(address, credentials)));
         tryNextAddress();
@@ -203,6 +201,16 @@ final class DialledLink implements Link {
         lost();
       };
     }
+  }
+
+  /** The authorities are read last, so that a new password never meets older ones. */
+  private @Nullable Credentials latestCredentials() {
+    Credentials credentials = network.access().credentials();
+    Tls tls = network.access().tls();
+    if (tls != null) {
+      tls.refreshIfClient();
+    }
+    return credentials;
   }
 
   private void tryNextAddress() {
@@ -250,14 +258,28 @@ final class DialledLink implements Link {
     channel.pipeline().addLast(candidate);
     channel.closeFuture().addListener(ignored -> loop.execute(() -> onSocketClosed(candidate)));
     loop.eventLoop().register(channel);
+    network.count(channel);
     channel
         .connect(new InetSocketAddress(address, to.port()))
         .addListener(
             connected -> {
               if (!connected.isSuccess()) {
+                network.unreachable(to);
                 channel.close();
               }
             });
+  }
+
+  private static String explain(SSLException failure) {
+    if (failure instanceof NotSslRecordException) {
+      return "it does not use TLS";
+    }
+    return failure.getCause() instanceof CertificateException refused
+        ? "TLS failed: its certificate is from an authority that is not trusted here, has expired,"
+            + " or names another host ("
+            + refused.getMessage()
+            + ")"
+        : "TLS failed: " + failure.getMessage();
   }
 
   private void lost() {
@@ -272,6 +294,7 @@ final class DialledLink implements Link {
   /** One socket of the link. */
   private final class Attempt extends Connection {
     private final @Nullable Credentials signIn;
+    private BooleanSupplier standing = () -> false;
     private boolean welcomed;
     private boolean unanswered;
     private boolean midMessage;
@@ -297,10 +320,21 @@ final class DialledLink implements Link {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
         if (Tls.peerIsNode(channel)) {
-          sayHello(signIn);
+          standing = Objects.requireNonNull(network.access().tls()).standingOf(channel);
+          network.standings().watch(channel, standing);
+          ifTrusted(() -> sayHello(signIn));
         } else {
           object("its certificate is not a node's");
         }
+      }
+    }
+
+    /** Links close a few at a time, and no password may leave on one that awaits its turn. */
+    private void ifTrusted(Runnable tell) {
+      if (!standing.getAsBoolean()) {
+        object("its certificate is no longer trusted");
+      } else if (isOpen()) {
+        tell.run();
       }
     }
 
@@ -394,12 +428,8 @@ final class DialledLink implements Link {
 
     private Runnable prepareSignIn() {
       try {
-        Credentials latest = Objects.requireNonNull(network.access().credentials());
-        return () -> {
-          if (isOpen()) {
-            Frames.writeSignIn(output(), latest);
-          }
-        };
+        Credentials latest = Objects.requireNonNull(latestCredentials());
+        return () -> ifTrusted(() -> Frames.writeSignIn(output(), latest));
       } catch (RuntimeException failure) {
         return () -> object("there is no password to sign in with again: " + failure);
       }
@@ -431,10 +461,7 @@ final class DialledLink implements Link {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       // Not a switch on types, which takes milliseconds to link just when a peer has died.
       if (cause.getCause() instanceof SSLException failure) {
-        onObjection(
-            failure instanceof NotSslRecordException
-                ? "it does not use TLS"
-                : "TLS failed: " + failure.getMessage());
+        onObjection(explain(failure));
       }
       super.exceptionCaught(context, cause);
     }

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -23,8 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One loop's links. A client's links to shards are {@link ShardLink}s, and all others are TCP
- * streams. Closing the loop closes them.
+ * One loop's links. A client's links to shards are {@link ShardLink}s, as are those that a node
+ * opens {@linkplain #connectSparingly sparingly}, and all others are TCP streams. Closing the loop
+ * closes them.
  */
 public final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
@@ -41,12 +43,15 @@ public final class NettyNetwork implements Network {
   private final Access access;
   private final Set<DialledLink> dialled = new LinkedHashSet<>();
 
-  private final Map<Endpoint, Trunk> trunks = new LinkedHashMap<>();
+  private final Map<Trunk.Id, Trunk> trunks = new LinkedHashMap<>();
+  private final Map<String, String> refusalsByAddress = new HashMap<>();
   private final Soundings soundings = new Soundings();
   private final HandOver handOver;
+  private final Standings standings;
 
   private volatile @Nullable Receiver listener;
   private volatile @Nullable UdpSocket socket;
+  private volatile @Nullable Headcount headcount;
   private long turn;
   private int askedInTurn;
   private volatile String name = Endpoint.ANYBODY;
@@ -67,6 +72,7 @@ public final class NettyNetwork implements Network {
     this.cluster = cluster;
     this.access = access;
     handOver = new HandOver(loop);
+    standings = new Standings(loop);
     loggedNanos = loop.nowNanos() - LOG_GAP_NANOS;
   }
 
@@ -78,9 +84,23 @@ public final class NettyNetwork implements Network {
     if (staff || to.lane() == Endpoint.CONTROL || to.lane() == Endpoint.BROKER) {
       return stream(to, receiver);
     }
-    var node = new Endpoint(to.host(), to.port(), Trunk.LANE, to.node());
-    Link link = trunks.computeIfAbsent(node, ignored -> new Trunk(this, node)).attach(to, receiver);
+    Link link = attach(to, receiver, 0);
     return link == null ? stream(to, receiver) : link;
+  }
+
+  /** A second link to one shard gets a second trunk, which the other shards' second links share. */
+  @Override
+  public Link connectSparingly(Endpoint to, Receiver receiver) {
+    Link link = null;
+    for (int number = 0; link == null; number++) {
+      link = attach(to, receiver, number);
+    }
+    return link;
+  }
+
+  private @Nullable Link attach(Endpoint to, Receiver receiver, int number) {
+    var id = new Trunk.Id(new Endpoint(to.host(), to.port(), Trunk.LANE, to.node()), number);
+    return trunks.computeIfAbsent(id, ignored -> new Trunk(this, id)).attach(to, receiver);
   }
 
   DialledLink stream(Endpoint to, Receiver receiver) {
@@ -97,6 +117,11 @@ public final class NettyNetwork implements Network {
   @Override
   public boolean isReceiving() {
     return dialled.stream().anyMatch(DialledLink::isReceiving);
+  }
+
+  @Override
+  public Optional<String> refusalAt(Endpoint address) {
+    return Optional.ofNullable(refusalsByAddress.get(address.address()));
   }
 
   @Override
@@ -216,12 +241,29 @@ public final class NettyNetwork implements Network {
     return listener;
   }
 
+  /** Watches the links that this loop dialled. */
+  Standings standings() {
+    return standings;
+  }
+
   HandOver handOver() {
     return handOver;
   }
 
   @Nullable UdpSocket socket() {
     return socket;
+  }
+
+  /** From now on, the sockets that it dials take places of this node's. */
+  void countIn(Headcount places) {
+    headcount = places;
+  }
+
+  void count(Channel dialling) {
+    Headcount places = headcount;
+    if (places != null) {
+      places.dial(dialling);
+    }
   }
 
   void serveOn(UdpSocket bound) {
@@ -267,8 +309,8 @@ public final class NettyNetwork implements Network {
     }
   }
 
-  void forgetTrunk(Endpoint node) {
-    trunks.remove(node);
+  void forgetTrunk(Trunk.Id id) {
+    trunks.remove(id);
   }
 
   void forget(DialledLink link) {
@@ -276,6 +318,7 @@ public final class NettyNetwork implements Network {
   }
 
   void refused(Endpoint by, String reason) {
+    refusalsByAddress.put(by.address(), reason);
     refusedBy = by;
     lastRefusal = "can't talk to " + by.address() + ": " + reason;
     if (loop.nowNanos() - loggedNanos >= LOG_GAP_NANOS) {
@@ -284,7 +327,13 @@ public final class NettyNetwork implements Network {
     }
   }
 
+  /** Whatever turned a link down there no longer listens. */
+  void unreachable(Endpoint at) {
+    refusalsByAddress.remove(at.address());
+  }
+
   void welcomed(Endpoint by, Rights rights) {
+    refusalsByAddress.remove(by.address());
     granted = rights;
     if (by.equals(refusedBy)) {
       refusedBy = null;
@@ -295,6 +344,10 @@ public final class NettyNetwork implements Network {
   private void tick() {
     dialled.forEach(DialledLink::tick);
     trunks.values().forEach(Trunk::tick);
+    Tls tls = access.tls();
+    if (tls != null && !dialled.isEmpty()) {
+      tls.followIfClient();
+    }
     if (gathering != null) {
       soundings.tick(trunks.values());
       if (++ticks % TICKS_PER_SAMPLE == 0) {
