@@ -5,6 +5,7 @@ import io.steadytail.redis.pipeline.Room;
 import io.steadytail.transport.BufferBudget;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,23 +64,24 @@ final class Admission {
   private final Loop loop;
   private final Runnable onFull;
   private final WorkShare share;
-  private final Line work = new Line(WORK_BYTES);
+  private final Line work;
 
   /** Writes that wait for slow disks leave half of the work to reads. */
-  private final Line writes = new Line(WORK_BYTES / 2);
+  private final Line writes;
 
   /** Most of what is set aside is never used, so nobody else should have to wait behind it. */
-  private final Line aside = new Line(ASIDE_BYTES);
+  private final Line aside;
 
   /** A script can wait a second for Lua, which must not make other commands wait for memory. */
-  private final Line scripts = new Line(SCRIPT_BYTES);
+  private final Line scripts;
 
   /** Each of these takes megabytes, so other scripts must not wait behind them either. */
-  private final Line longReplies = new Line(LONG_REPLY_BYTES);
+  private final Line longReplies;
 
-  private final Line memory = new Line(MEMORY_BYTES);
+  private final Line memory;
+  private final long reserveForSmallBytes;
   private final BufferBudget buffers = new BufferBudget(HARD_LIMIT_BYTES);
-  private final BufferBudget input = new BufferBudget(INPUT_BYTES);
+  private final BufferBudget input;
   private @Nullable Ticket overdrawn;
   private long quietUntilNanos;
   private long patienceNanos = PATIENCE_NANOS;
@@ -101,10 +103,23 @@ final class Admission {
   }
 
   Admission(Loop loop, Runnable onFull) {
+    this(loop, onFull, 1);
+  }
+
+  /** For a test. The hard limit stays, since it must leave space for the largest command. */
+  Admission(Loop loop, Runnable onFull, int timesSmaller) {
     this.loop = loop;
     this.onFull = onFull;
     quietUntilNanos = loop.nowNanos();
-    share = new WorkShare(loop, WORK_BYTES);
+    share = new WorkShare(loop, WORK_BYTES / timesSmaller);
+    work = new Line(WORK_BYTES / timesSmaller);
+    writes = new Line(WORK_BYTES / 2 / timesSmaller);
+    aside = new Line(ASIDE_BYTES / timesSmaller);
+    scripts = new Line(SCRIPT_BYTES / timesSmaller);
+    longReplies = new Line(LONG_REPLY_BYTES / timesSmaller);
+    memory = new Line(MEMORY_BYTES / timesSmaller);
+    reserveForSmallBytes = RESERVE_FOR_SMALL_BYTES / timesSmaller;
+    input = new BufferBudget(INPUT_BYTES / timesSmaller);
   }
 
   /** For a test of whether the lines move, which must not depend on how fast they do. */
@@ -124,6 +139,14 @@ final class Admission {
     return work.heldBytes();
   }
 
+  /** Whether nothing is counted anywhere, and nobody waits. */
+  boolean isIdle() {
+    return overdrawn == null
+        && buffers.heldBytes() + input.heldBytes() == 0
+        && Stream.of(work, writes, aside, scripts, longReplies, memory)
+            .allMatch(line -> line.heldBytes() == 0 && line.waiters() == 0);
+  }
+
   private boolean hasRoom(Line line) {
     return line.freeBytes() > 0 && (!isForWork(line) || share.allowsMoreIn(line));
   }
@@ -140,7 +163,12 @@ final class Admission {
     }
   }
 
-  /** One connection's part. It waits in one line at most. */
+  /**
+   * One connection's part. It waits in one line at most.
+   *
+   * <p>Invariant: it leaves a line only in its own turn, which then sees to the next. Between
+   * turns, its place and its patience are all that will ever wake it.
+   */
   final class Ticket implements Room, Runnable {
     private final Holder holder;
     private final BufferBudget.Account buffered;
@@ -155,6 +183,11 @@ final class Admission {
     private Loop.@Nullable Timer patience;
     private long wantedBytes;
     private long servedBytes;
+    private boolean inTurn;
+
+    /** Its line has moved since its turn began, maybe by that turn, which no wake prolongs. */
+    private boolean called;
+
     private boolean stoppedThisTurn;
     private boolean overdue;
 
@@ -173,6 +206,7 @@ final class Admission {
     @Override
     public void run() {
       if (line != null && (line == memory ? mayTake(wantedBytes) : hasRoom(line))) {
+        called = true;
         holder.wake();
       }
     }
@@ -248,11 +282,12 @@ final class Admission {
 
     @Override
     public boolean mayHoldForScript(int bytes) {
-      return mayHoldIn(scripts, bytes);
+      return mayHoldIn(scripts, line == longReplies || line == memory, bytes);
     }
 
-    private boolean mayHoldIn(Line part, int bytes) {
-      return (part.freeBytes() > 0 && (line == memory || part.isNext(this))) || await(part, bytes);
+    /** As in {@link #mayWork}, with the order scripts, long replies, memory. */
+    private boolean mayHoldIn(Line part, boolean hadTurn, int bytes) {
+      return (part.freeBytes() > 0 && (hadTurn || part.isNext(this))) || await(part, bytes);
     }
 
     @Override
@@ -263,7 +298,7 @@ final class Admission {
 
     @Override
     public boolean mayHoldForLongReply(int bytes) {
-      return mayHoldIn(longReplies, bytes);
+      return mayHoldIn(longReplies, line == memory, bytes);
     }
 
     @Override
@@ -306,7 +341,7 @@ final class Admission {
 
     private boolean hasReserve(long bytes) {
       long overdraft = overdrawn == null ? 0 : overdrawn.heldBytes;
-      return bytes <= memory.freeBytes() + overdraft + RESERVE_FOR_SMALL_BYTES;
+      return bytes <= memory.freeBytes() + overdraft + reserveForSmallBytes;
     }
 
     private boolean mayTake(long bytes) {
@@ -353,13 +388,19 @@ final class Admission {
       return asideFailed && asideFailures > failuresBefore && stalledAt == asideServed;
     }
 
+    /** Earlier commands take room between turns too, but not the room that it waits for. */
     private void served(long bytes) {
-      if (line != null && bytes > 0 && !stoppedThisTurn) {
+      if (inTurn && line != null && bytes > 0 && !stoppedThisTurn) {
         servedBytes += bytes;
         if (servedBytes >= TURN_BYTES) {
           stopWaiting();
         }
       }
+    }
+
+    void beginTurn() {
+      inTurn = true;
+      called = false;
     }
 
     /** Whether it has asked for something in this turn, and must wait. */
@@ -382,6 +423,7 @@ final class Admission {
       if (refuse || !stoppedThisTurn) {
         stopWaiting();
       }
+      inTurn = false;
       stoppedThisTurn = false;
       return refuse;
     }
@@ -406,7 +448,7 @@ final class Admission {
     }
 
     boolean isWaiting() {
-      return line != null;
+      return line != null && !called;
     }
 
     boolean awaitsMuchMemory() {

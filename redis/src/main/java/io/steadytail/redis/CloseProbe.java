@@ -69,7 +69,7 @@ final class CloseProbe {
     }
     // In this order, since a reset also ends the wait for an acknowledgement.
     boolean answered = state == State.AWAITS_ANSWER && !socket.awaitsAcknowledgement();
-    if (socket.isReset()) {
+    if (socket.isReset() || pipeline.isUnheard()) {
       guard.cancel();
     }
     if (answered || !guard.allowsWrites() || pipeline.isStopping()) {

@@ -300,6 +300,7 @@ final class Connection extends ChannelInboundHandlerAdapter
   }
 
   private void startCommands() {
+    ticket.beginTurn();
     if (!output.isStuck() && !refusals.keepRepliesBack()) {
       pipeline.resumeHead();
       if (!refusals.areOn() && !ticket.isStopped()) {
@@ -353,7 +354,7 @@ final class Connection extends ChannelInboundHandlerAdapter
     }
     boolean reading = wantsInput();
     channel.config().setAutoRead(reading && !pace.waits());
-    output.watchReader(!reading || ending);
+    output.watchReader(!reading || (ending && session.isAnonymous()));
     stalls.watch(awaitsClient());
   }
 

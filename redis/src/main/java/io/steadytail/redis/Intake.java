@@ -130,6 +130,7 @@ final class Intake {
 
   private void skipIfLong(String error) {
     if (parser.announcedBytes() > SKIPPABLE_BYTES && !session.hasEnded()) {
+      session.abortTransaction(Resp.error(error)); // Or its client would take it for a mistake.
       enter(plan(parser.abandon(error)));
     }
   }

@@ -203,7 +203,10 @@ final class Output {
     return deaf;
   }
 
-  /** Says whether the connection can get no further unless the client reads. */
+  /**
+   * Says whether the connection can get no further unless the client reads. A deaf client that has
+   * signed in is read on, so only one that has not is watched until it is closed.
+   */
   void watchReader(boolean on) {
     if (on && stuck == null && unsentBytes > 0) {
       stuck = loop.schedule(deaf ? MAX_STUCK_NANOS : DEAF_NANOS, this::onStuck);

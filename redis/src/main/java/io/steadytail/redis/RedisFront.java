@@ -18,7 +18,6 @@ import io.steadytail.redis.topology.DealByNode;
 import io.steadytail.redis.topology.Health;
 import io.steadytail.redis.topology.TopologySource;
 import io.steadytail.transport.Authenticator;
-import io.steadytail.transport.NettyLoop;
 import io.steadytail.transport.Visitor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -37,7 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class RedisFront {
   private static final Logger LOG = LoggerFactory.getLogger(RedisFront.class);
 
-  private final NettyLoop loop;
+  private final Loop loop;
   private final Operations operations;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Admission admission;
@@ -55,7 +54,7 @@ public final class RedisFront {
    * @param onFull sheds background work and hedges, before a limit refuses or closes a client
    */
   public RedisFront(
-      NettyLoop loop,
+      Loop loop,
       Operations operations,
       MapSource maps,
       Authenticator authenticator,
@@ -63,23 +62,32 @@ public final class RedisFront {
       IntSupplier selfId,
       Instance.Part part,
       Runnable onFull) {
-    this(loop, operations, maps, authenticator, ownRights, selfId, part, onFull, loop);
+    this(
+        loop,
+        operations,
+        maps,
+        authenticator,
+        ownRights,
+        selfId,
+        part,
+        new Admission(loop, onFull),
+        loop);
   }
 
   /** Standstills are measured on the boot clock of {@code clocks}, since a suspension is one. */
   RedisFront(
-      NettyLoop loop,
+      Loop loop,
       Operations operations,
       MapSource maps,
       Authenticator authenticator,
       Supplier<Rights> ownRights,
       IntSupplier selfId,
       Instance.Part part,
-      Runnable onFull,
+      Admission admission,
       Loop clocks) {
     this.loop = loop;
     this.operations = operations;
-    admission = new Admission(loop, onFull);
+    this.admission = admission;
     pace = new InputPace(clocks);
     pulse = new Pulse(clocks::bootNanos);
     var commands = new CommandTable();

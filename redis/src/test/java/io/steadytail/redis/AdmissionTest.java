@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,35 @@ class AdmissionTest {
     takeTurns();
 
     assertThat(admitted).containsAll(behindMemory).containsAll(behindReads);
+  }
+
+  @Test
+  void scriptsThatWaitForTwoKindsOfRoomDoNotSendEachOtherToTheBack() {
+    Predicate<Admission.Ticket> findsRoom =
+        ticket -> ticket.mayHoldForScript(MIB) && ticket.mayHoldForLongReply(MIB);
+    others.holdForLongReply(12 * MIB);
+    List<Writer> behindReplies = arrive(3, findsRoom);
+    others.holdForScript(8 * MIB);
+    List<Writer> behindValues = arrive(3, findsRoom);
+    assertThat(admitted).isEmpty();
+
+    others.holdForScript(-8 * MIB);
+    others.holdForLongReply(-12 * MIB);
+    takeTurns();
+
+    assertThat(admitted).containsAll(behindReplies).containsAll(behindValues);
+  }
+
+  @Test
+  void aWaiterIsWokenThoughAnEarlierScriptOfItsTookRoomMeanwhile() {
+    others.holdForLongReply(12 * MIB);
+    Writer waiter = arrive(1, ticket -> ticket.mayHoldForLongReply(MIB)).getFirst();
+    waiter.ticket.holdForScript(20_000);
+
+    others.holdForLongReply(-12 * MIB);
+    takeTurns();
+
+    assertThat(admitted).containsExactly(waiter);
   }
 
   @Test
@@ -178,10 +208,18 @@ class AdmissionTest {
     return waiter;
   }
 
+  private static Predicate<Admission.Ticket> forAWriteOf(int bytes) {
+    return ticket -> ticket.mayWork(true, false) && ticket.takeOrQueue(bytes);
+  }
+
   private List<Writer> arrive(int count, int bytes) {
+    return arrive(count, forAWriteOf(bytes));
+  }
+
+  private List<Writer> arrive(int count, Predicate<Admission.Ticket> findsRoom) {
     List<Writer> writers = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      writers.add(new Writer(bytes));
+      writers.add(new Writer(findsRoom));
       writers.getLast().turn();
     }
     return writers;
@@ -212,6 +250,7 @@ class AdmissionTest {
     }
 
     private void turn() {
+      ticket.beginTurn();
       for (; waiting > 0 && ticket.mayWork(false, started == served); waiting--) {
         started++;
         running.add(this);
@@ -242,14 +281,19 @@ class AdmissionTest {
   /** A connection with one write to start. */
   private final class Writer implements Admission.Holder {
     final Admission.Ticket ticket = admission.open(this);
-    private final int bytes;
+    private final Predicate<Admission.Ticket> findsRoom;
 
     Writer(int bytes) {
-      this.bytes = bytes;
+      this(forAWriteOf(bytes));
+    }
+
+    Writer(Predicate<Admission.Ticket> findsRoom) {
+      this.findsRoom = findsRoom;
     }
 
     void turn() {
-      if (!admitted.contains(this) && ticket.mayWork(true, false) && ticket.takeOrQueue(bytes)) {
+      ticket.beginTurn();
+      if (!admitted.contains(this) && findsRoom.test(ticket)) {
         admitted.add(this);
       }
       assertThat(ticket.endTurn()).as("refused").isFalse();

@@ -89,7 +89,7 @@ final class TestServer implements AutoCloseable {
             () -> Rights.NODE,
             () -> 1,
             part,
-            fullReports::incrementAndGet,
+            new Admission(loop, fullReports::incrementAndGet),
             new Clocks());
     listener =
         Listener.open(
