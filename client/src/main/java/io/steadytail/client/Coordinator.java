@@ -149,7 +149,7 @@ public final class Coordinator implements Operations {
   public void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome) {
     Write.start(
         context,
-        Sizes.checkKey(key),
+        Sizes.checkKey(key).clone(), // Its release may be sent seconds after it has ended.
         null,
         ValueType.STRING,
         Expiry.NEVER,
@@ -215,6 +215,10 @@ public final class Coordinator implements Operations {
   private void write(
       byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
     Write.start(context, key, value, ValueType.STRING, expiry, background, deadlineNanos, outcome);
+  }
+
+  boolean isIdle() {
+    return context.isIdle();
   }
 
   public CoordinatorStats stats() {

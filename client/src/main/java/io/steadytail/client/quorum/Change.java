@@ -76,9 +76,9 @@ public final class Change {
   private final boolean background;
   private final long deadlineNanos;
   private final Batch batch;
+  private final KeptValues.Account kept;
 
   private @Nullable HandOver handOver;
-  private @Nullable Held read;
   private Time time = Time.UNKNOWN;
   private int era;
   private List<Long> losses = List.of();
@@ -103,6 +103,7 @@ public final class Change {
     this.background = background;
     this.deadlineNanos = deadlineNanos;
     this.batch = batch;
+    kept = context.keptValues.new Account(background);
   }
 
   public void start() {
@@ -137,21 +138,18 @@ public final class Change {
 
   private void readFirst() {
     List<Command> commands = batch.commands();
+    var reading = new Reading();
     Read.startToChange(
         context,
         key,
         Commands.readValue(commands),
         wantOf(commands),
         Commands.countFromNow(commands),
+        (int) Commands.bytes(commands),
         background,
         deadlineNanos,
-        new Reading(),
-        new Step<@Nullable Found>() {
-          @Override
-          public void succeeded(@Nullable Found found) {
-            decideInTurn(Objects.requireNonNull(read));
-          }
-        });
+        reading,
+        reading);
   }
 
   /** A watch that guards only reads asks for no more than a read does. */
@@ -164,21 +162,27 @@ public final class Change {
   }
 
   private void decideInTurn(Held mark) {
-    if (!Commands.mayTakeLong(batch.commands(), mark.valueBytes())) {
-      decide(mark);
-      return;
+    List<Command> commands = batch.commands();
+    if (!Commands.mayTakeLong(commands, mark.valueBytes())) {
+      decide(mark, true);
+    } else if (kept.growTo(mark.value() == null ? 0 : mark.value().length)) {
+      int bytes = (int) Commands.bytes(commands);
+      context.compute(
+          new Pause(bytes, background, deadlineNanos, this::refuse), () -> decide(mark, true));
+    } else if (mark.type() != ValueType.STRING && commands.stream().anyMatch(Commands::isWrite)) {
+      decide(mark, false); // The trial could only have saved a round.
+    } else {
+      refuse(KeptValues.FULL);
     }
-    context.loop.compute(
-        () -> {
-          if (context.loop.nowNanos() - deadlineNanos < 0) {
-            decide(mark);
-          } else {
-            batch.failed(Failure.REFUSED, Entrance.OVERLOADED);
-          }
-        });
   }
 
-  private void decide(Held mark) {
+  private void refuse(String reason) {
+    kept.release();
+    batch.failed(Failure.REFUSED, reason);
+  }
+
+  private void decide(Held mark, boolean tries) {
+    kept.release();
     refuseTheHurried();
     if (!time.settled() && !onlyRestores(batch.commands())) {
       batch.refuseThoseWith(command -> mayHavePassed(command.life()), Time.DISPUTED);
@@ -187,7 +191,7 @@ public final class Change {
     var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis(), mark.type());
     Predicate<Watch> unchanged =
         watch -> watch.isStill(mark.version(), content.exists(), mark.stamp().era(), losses);
-    if (content.isOnlyInPages() || mayOutgrowAnArray(content, commands)) {
+    if (!tries || content.isOnlyInPages() || mayOutgrowAnArray(content, commands)) {
       handOver(commands, mark.version(), era);
     } else if (Commands.haveScript(commands)) {
       var job = Interpreter.Job.of(key, commands, content, time.knownMillis(), unchanged);
@@ -219,10 +223,19 @@ public final class Change {
     if (tried.changes()) {
       handOver(commands, mark.version(), era);
     } else if (mustSettle(commands, tried.answers(), mark)) {
-      var check = new DoubtCheck(commands, mark.version(), tried.answers());
-      send(Request.Change.DOUBT_CHECK, mark.version(), Request.Change.UNREAD, check);
+      settle(commands, mark.version(), Answers.returned(commands, tried.answers()));
     } else {
       batch.succeeded(tried.answers());
+    }
+  }
+
+  /** A round ends the doubt too, and needs no answers kept. */
+  private void settle(List<Command> commands, Version mark, List<Answer> answers) {
+    if (kept.growTo(Commands.bytes(commands) + Answers.heldBytes(answers))) {
+      var check = new DoubtCheck(commands, mark, answers);
+      send(Request.Change.DOUBT_CHECK, mark, Request.Change.UNREAD, check);
+    } else {
+      handOver(commands, mark, era);
     }
   }
 
@@ -274,7 +287,20 @@ public final class Change {
     return tried.changes() ? Answers.fitting(commands, content, tried) : tried;
   }
 
-  private final class Reading implements Read.Listener {
+  /** Only this has the value, so that it is dropped with the read. */
+  private final class Reading implements Read.Listener, Outcome<@Nullable Found> {
+    private @Nullable Held read;
+
+    @Override
+    public void succeeded(@Nullable Found found) {
+      decideInTurn(Objects.requireNonNull(read));
+    }
+
+    @Override
+    public void failed(Failure failure, String reason) {
+      batch.failed(failure, reason);
+    }
+
     @Override
     public void hear(Held reply, ReadTally tally, Time soFar) {
       if (reply.time().settled()) {
@@ -309,13 +335,6 @@ public final class Change {
     }
   }
 
-  private abstract class Step<T extends @Nullable Object> implements Outcome<T> {
-    @Override
-    public void failed(Failure failure, String reason) {
-      batch.failed(failure, reason);
-    }
-  }
-
   /** If it is sent back, the commands take a round after all, which ends the doubt. */
   private final class DoubtCheck extends Proposal {
     private final List<Command> commands;
@@ -329,7 +348,14 @@ public final class Change {
     }
 
     @Override
+    public void failed(Failure failure, String reason) {
+      kept.release();
+      super.failed(failure, reason);
+    }
+
+    @Override
     public void succeeded(Optional<KeptAnswers> cleared) {
+      kept.release();
       if (cleared.isPresent()) {
         batch.succeeded(answers);
       } else {

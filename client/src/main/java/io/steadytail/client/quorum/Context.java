@@ -35,6 +35,9 @@ public final class Context {
   final Alarms alarms;
   final Entrance entrance;
 
+  final KeptValues keptValues = new KeptValues(this);
+
+  private final Pause.Queue computations = new Pause.Queue(this);
   private final BusySpell spell = new BusySpell();
   private long nextWriter;
   private int pending;
@@ -117,6 +120,22 @@ public final class Context {
             || (bytes > 0
                 && pendingBytes - bytes >= Math.ceilDiv(settings.maxPendingBytes(), share));
     return full ? "too many operations are in progress in this client" : null;
+  }
+
+  /** Whether nothing is counted as in progress. */
+  public boolean isIdle() {
+    return pending == 0 && pendingBytes == 0 && heldBytes == 0 && keptValues.heldBytes() == 0;
+  }
+
+  /** Runs a {@linkplain Loop#compute long computation}. Each turn goes to the most urgent one. */
+  void compute(Pause pause, Runnable task) {
+    computations.add(pause, task);
+    loop.compute(
+        () -> {
+          if (!computations.isEmpty()) {
+            computations.resumeFirst();
+          }
+        });
   }
 
   boolean hasRoomForRead() {

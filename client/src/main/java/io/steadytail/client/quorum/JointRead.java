@@ -45,6 +45,7 @@ final class JointRead {
   private final long deadlineNanos;
   private final Outcome<List<Answer>> outcome;
   private final SequencedSet<ByteBuffer> keys;
+  private final KeptValues.Account kept;
 
   /** Null once it has been tried. */
   private @Nullable ObjLongConsumer<Outcome<List<Answer>>> throughTheHome;
@@ -73,6 +74,7 @@ final class JointRead {
     this.throughTheHome = throughTheHome;
     this.outcome = outcome;
     keys = Transactions.keysOf(first, commands);
+    kept = context.keptValues.new Account(background);
   }
 
   void start() {
@@ -102,6 +104,7 @@ final class JointRead {
       start();
       return;
     }
+    kept.release();
     // The home needs a second and room on two disks, which reads do not.
     long halfwayNanos = deadlineNanos - (deadlineNanos - context.loop.nowNanos()) / 2;
     home.accept(
@@ -111,7 +114,7 @@ final class JointRead {
             if (Transactions.isOverLimit(answers)) {
               start(); // An entry holds less than reads can bring.
             } else {
-              outcome.succeeded(answers);
+              succeed(answers);
             }
           }
 
@@ -125,7 +128,7 @@ final class JointRead {
 
   private void run(Map<ByteBuffer, Seen> found) {
     if (!Transactions.watchesHold(first, commands, (key, watch) -> of(found, key).isAsIn(watch))) {
-      outcome.succeeded(Transactions.aborted(commands).answers());
+      succeed(Transactions.aborted(commands).answers());
       return;
     }
     Map<ByteBuffer, Content> bases = new HashMap<>();
@@ -135,7 +138,7 @@ final class JointRead {
     if (Commands.haveScript(commands)) {
       context.settings.interpreter().run(job, context.loop, this::conclude);
     } else if (Commands.mayTakeLong(commands, bytes)) {
-      context.loop.compute(() -> conclude(job.apply(Sequence.Scripts.NONE)));
+      context.compute(pause(), () -> conclude(job.apply(Sequence.Scripts.NONE)));
     } else {
       conclude(job.apply(Sequence.Scripts.NONE));
     }
@@ -144,12 +147,27 @@ final class JointRead {
   private void conclude(Applied applied) {
     keys.addAll(applied.missing());
     if (applied.missing().isEmpty()) {
-      outcome.succeeded(applied.answers());
+      succeed(applied.answers());
     } else if (++trials > MOST_TRIALS || keys.size() > Transactions.MAX_KEYS) {
-      outcome.succeeded(Transactions.overLimit(commands).answers());
+      succeed(Transactions.overLimit(commands).answers());
     } else {
       start();
     }
+  }
+
+  private Pause pause() {
+    int bytes = (int) Commands.bytes(commands);
+    return new Pause(bytes, background, deadlineNanos, why -> fail(Failure.REFUSED, why));
+  }
+
+  private void succeed(List<Answer> answers) {
+    kept.release();
+    outcome.succeeded(answers);
+  }
+
+  private void fail(Failure failure, String reason) {
+    kept.release();
+    outcome.failed(failure, reason);
   }
 
   private static Seen of(Map<ByteBuffer, Seen> found, ByteBuffer key) {
@@ -185,6 +203,12 @@ final class JointRead {
       }
     }
 
+    /** Reads that are still under way must not keep the values alive. */
+    private void giveUp() {
+      hasEnded = true;
+      found.clear();
+    }
+
     private final class One implements Outcome<Watched> {
       private final ByteBuffer key;
 
@@ -194,22 +218,30 @@ final class JointRead {
 
       @Override
       public void succeeded(Watched read) {
+        if (hasEnded) {
+          return;
+        }
         Content content = read.found() == null ? Content.ABSENT : read.found().content();
         found.put(key, new Seen(read.watch(), content, read.nowMillis()));
         running--;
         bytes += withValues ? Math.max(0, content.valueBytes()) : 0;
-        if ((bytes > Answers.MAX_BYTES || (withValues && content.isOnlyInPages())) && !hasEnded) {
-          hasEnded = true;
-          outcome.succeeded(Transactions.overLimit(commands).answers());
+        if (bytes > Answers.MAX_BYTES || (withValues && content.isOnlyInPages())) {
+          giveUp();
+          succeed(Transactions.overLimit(commands).answers());
+        } else if (kept.growTo(bytes)) {
+          advance();
+        } else {
+          long likelyBytes = Math.min(bytes * keys.size() / found.size(), Answers.MAX_BYTES);
+          giveUp();
+          kept.await(likelyBytes, pause(), JointRead.this::start);
         }
-        advance();
       }
 
       @Override
       public void failed(Failure failure, String reason) {
         if (!hasEnded) {
-          hasEnded = true;
-          outcome.failed(failure, reason);
+          giveUp();
+          fail(failure, reason);
         }
       }
     }

@@ -57,6 +57,7 @@ public final class Read extends Operation<@Nullable Found> {
   private boolean barred;
   private ReadTally tally;
   private Time time = Time.UNKNOWN;
+  private int operandBytes;
   private int valueBytes;
   private int heldBytes;
   private boolean compared;
@@ -120,6 +121,7 @@ public final class Read extends Operation<@Nullable Found> {
       boolean withValue,
       Want want,
       boolean needsTime,
+      int operandBytes,
       boolean background,
       long deadlineNanos,
       Listener onReply,
@@ -130,6 +132,7 @@ public final class Read extends Operation<@Nullable Found> {
         new Read(context, key, Slots.of(key), withValue, 1, background, deadlineNanos, outcome);
     read.voteWant = want;
     read.needsTime = needsTime;
+    read.operandBytes = operandBytes;
     read.onReply = onReply;
     read.bar = new Bar();
     read.values.waitForVersions();
@@ -149,6 +152,11 @@ public final class Read extends Operation<@Nullable Found> {
   @Override
   int weight() {
     return bar == null ? 1 : HandOver.STEPS;
+  }
+
+  @Override
+  int bytes() {
+    return operandBytes;
   }
 
   @Override

@@ -11,6 +11,9 @@ import io.steadytail.protocol.net.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -194,6 +197,23 @@ public final class Answers {
       case STOPPED -> Status.STOPPED;
       default -> sent;
     };
+  }
+
+  /** The answers with only the values that their commands return, as a round gives them. */
+  public static List<Answer> returned(List<Command> commands, List<Answer> answers) {
+    return IntStream.range(0, answers.size())
+        .mapToObj(
+            i -> returnsAValue(commands.get(i)) ? answers.get(i) : answers.get(i).withoutValues())
+        .toList();
+  }
+
+  /** What answers that changed nothing keep alive, at most. */
+  public static long heldBytes(List<Answer> answers) {
+    return answers.stream()
+        .flatMap(answer -> Stream.of(answer.before().value(), answer.reply()))
+        .filter(Objects::nonNull)
+        .mapToLong(bytes -> bytes.length)
+        .sum();
   }
 
   static boolean returnsAValue(Command command) {
