@@ -1,11 +1,11 @@
 package io.steadytail.cluster;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.steadytail.cluster.lease.LeaseKeeper;
 import io.steadytail.cluster.raft.SeatHolder;
+import io.steadytail.cluster.wire.Control.Drain;
 import io.steadytail.cluster.wire.Control.Report;
 import io.steadytail.cluster.wire.Json;
 import io.steadytail.cluster.wire.Note;
@@ -38,9 +38,6 @@ final class Condition {
   private static final Logger LOG = LoggerFactory.getLogger(Condition.class);
   private static final long OUTLOOK_LIFE_NANOS = SECONDS.toNanos(4);
 
-  /** A drain that no stop follows must not hold up moves for ever. */
-  private static final long DRAIN_LIFE_NANOS = MINUTES.toNanos(10);
-
   private static final int MAX_REPORTS_UNDER_WAY = 16;
 
   private final Site site;
@@ -48,12 +45,12 @@ final class Condition {
   private final LeaseKeeper lease;
   private final SeatHolder seats;
   private final HeldVersion heldVersion;
+  private final DrainMark drain;
   private final long admittedNanos;
   private final SortedMap<Integer, Integer> done = new TreeMap<>();
   private Trouble sickness = Trouble.NONE;
   private boolean started;
   private int reportsUnderWay;
-  private long drainEndNanos;
   private @Nullable Outlook outlook;
   private SortedMap<Integer, Long> untold = new TreeMap<>();
   private @Nullable Long untoldGraceMillis;
@@ -67,7 +64,7 @@ final class Condition {
     this.seats = seats;
     admittedNanos = site.loop().nowNanos();
     ledAtNanos = admittedNanos;
-    drainEndNanos = ledAtNanos;
+    drain = new DrainMark(site.loop());
   }
 
   void onStarted() {
@@ -82,10 +79,8 @@ final class Condition {
     done.put(partition, epoch);
   }
 
-  void drain(boolean on, boolean renewal) {
-    if (!renewal || isDraining()) {
-      drainEndNanos = site.loop().nowNanos() + (on ? DRAIN_LIFE_NANOS : 0);
-    }
+  void drain(Drain word) {
+    drain.hear(word);
   }
 
   void onOutlook(Outlook heard) {
@@ -155,7 +150,8 @@ final class Condition {
                   wasStarted || maps.identity().hasLatestDisk()
                       ? null
                       : NANOSECONDS.toMillis(site.loop().nowNanos() - admittedNanos),
-                  isDraining(),
+                  drain.isOn(),
+                  drain.onlyWaits(),
                   shards.stream().mapToInt(ShardStatus::whole).sum(),
                   shards.stream().mapToLong(ShardStatus::membersDigest).sum(),
                   shards.stream().flatMap(shard -> shard.behind().stream()).toList(),
@@ -205,7 +201,7 @@ final class Condition {
             && shards.stream().allMatch(shard -> shard.whole() == 0 && shard.behind().isEmpty());
     return new Note(
         self,
-        !wasStarted || (isDraining() && !awaitsARebuild()),
+        !wasStarted || (drain.isOn() && !awaitsARebuild()),
         shards.stream().anyMatch(ShardStatus::isOutOfService),
         sickness != Trouble.NONE && !sickness.stopsLog(),
         outlook != null && outlook.movesLeft() != 0 ? site.node().strain() : Strain.NONE,
@@ -261,9 +257,5 @@ final class Condition {
     return maps.current().placements().stream()
         .map(Placement::members)
         .anyMatch(all -> all.contains(self) && all.stream().anyMatch(maps.current()::isRemoved));
-  }
-
-  private boolean isDraining() {
-    return drainEndNanos - site.loop().nowNanos() > 0;
   }
 }

@@ -205,7 +205,7 @@ final class Participant {
       case Charter charter -> onCharter(charter);
       case Control.AskReport ask -> condition.report(ask.withFigures(), link::send);
       case Control.Drain drain -> {
-        condition.drain(drain.on(), drain.renewal());
+        condition.drain(drain);
         condition.report(false, link::send);
       }
       case Control.AskCopies ask when condition.isStarted() ->

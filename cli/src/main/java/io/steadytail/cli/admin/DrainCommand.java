@@ -3,7 +3,6 @@ package io.steadytail.cli.admin;
 import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.CommandFailure;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +35,7 @@ final class DrainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Admin admin = new Admin(cluster);
-    if (!admin.call(client -> client.drain(name, !cancel))) {
+    if (!admin.call(client -> cancel ? client.drain(name).cancel() : client.drain(name).begin())) {
       throw new CommandFailure(name + " doesn't answer");
     }
     if (cancel) {
@@ -47,16 +46,10 @@ final class DrainCommand implements Callable<Integer> {
     while (true) {
       // The leader may have begun a handover just before it heard of the drain.
       Admin.pause();
-      List<String> objections = admin.call(client -> client.objectionsToStopping(name));
-      // The check counts only if the drain held throughout.
-      Optional<Boolean> held = admin.call(client -> client.renewDrain(name));
-      if (!held.orElse(true)) {
-        throw new CommandFailure(
-            name + " is no longer being drained: that was cancelled, or the node has restarted");
-      } else if (objections.isEmpty() && held.isEmpty()) {
-        objections = List.of(name + " doesn't answer");
-      }
-      if (objections.isEmpty() && !shown.isEmpty()) {
+      boolean clears = shown.isEmpty();
+      List<String> objections =
+          admin.call(client -> clears ? client.drain(name).clear() : client.drain(name).check());
+      if (objections.isEmpty() && !clears) {
         // If it was a rebuild that has ended, moves are pausing only now.
         shown = objections;
         continue;
@@ -65,7 +58,7 @@ final class DrainCommand implements Callable<Integer> {
         return 0;
       }
       if (System.nanoTime() - deadlineNanos > 0) {
-        admin.call(client -> client.drain(name, false));
+        admin.call(client -> client.drain(name).cancel());
         throw new CommandFailure(name + " is not safe to stop: " + String.join("; ", objections));
       }
       if (!objections.equals(shown)) {

@@ -21,7 +21,6 @@ import io.steadytail.replica.ShardStatus.Behind;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -112,22 +111,9 @@ public final class AdminClient {
                 : completedFuture(partitions.stream().anyMatch(p -> now.wholeMembers(p) < 2)));
   }
 
-  /** Tells a node that it is about to be stopped, or no longer is. */
-  public CompletableFuture<Boolean> drain(String name, boolean on) {
-    return tell(name, new Control.Drain(on, false)).thenApply(Optional::isPresent);
-  }
-
-  /**
-   * Prolongs a drain, unless it has been cancelled, forgotten in a restart, or has lapsed. Says
-   * whether it is still on, if the node answers.
-   */
-  public CompletableFuture<Optional<Boolean>> renewDrain(String name) {
-    return tell(name, new Control.Drain(true, true)).thenApply(said -> said.map(Report::draining));
-  }
-
-  private CompletableFuture<Optional<Report>> tell(String name, Control.Drain drain) {
-    return afterCensus(false, now -> inquiry.ask(List.of(now.named(name)), drain, Report.class))
-        .thenApply(answers -> answers.values().stream().findFirst());
+  /** The steps by which a node is cleared to stop. */
+  public DrainSteps drain(String name) {
+    return new DrainSteps(this, inquiry, name);
   }
 
   /**
@@ -223,7 +209,7 @@ public final class AdminClient {
    * A step that is chained to a finished future runs on the thread that chains it. So every step
    * that touches the loop's state has to be chained on the loop too.
    */
-  private <T> CompletableFuture<T> afterCensus(
+  <T> CompletableFuture<T> afterCensus(
       boolean withFigures, Function<Census, CompletableFuture<T>> steps) {
     return completedFuture(true)
         .thenComposeAsync(

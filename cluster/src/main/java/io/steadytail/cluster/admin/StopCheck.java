@@ -13,15 +13,41 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Whether a node, or a whole zone, can stop now without costing a quorum or a lease. */
 final class StopCheck {
-  private StopCheck() {}
+  private final Census census;
+
+  /** Of the nodes that are being drained, those that count as stopping. */
+  private final Predicate<Report> goesFirst;
+
+  private StopCheck(Census census, Predicate<Report> goesFirst) {
+    this.census = census;
+    this.goesFirst = goesFirst;
+  }
 
   /** The reasons against it, which are none if it is safe. */
   static List<String> objections(Census census, Member node) {
-    return objections(census, Set.of(node.id()));
+    return new StopCheck(census, _ -> true).objections(Set.of(node.id()));
+  }
+
+  /**
+   * The same for a node that is being drained. It may pass drains that only wait, since each of
+   * those checks again once it has made its claim. Of those that could go, the lowest id does.
+   */
+  static List<String> objectionsToDrain(Census census, Member node) {
+    Predicate<Report> isClaimed = report -> !Boolean.TRUE.equals(report.drainWaits());
+    var ofClaims = new StopCheck(census, isClaimed);
+    Set<Integer> ahead =
+        census.reports.values().stream()
+            .filter(rival -> rival.draining() && rival.node() < node.id())
+            .map(Report::node)
+            .filter(rival -> ofClaims.objections(Set.of(rival)).isEmpty())
+            .collect(Collectors.toSet());
+    return new StopCheck(census, isClaimed.or(rival -> ahead.contains(rival.node())))
+        .objections(Set.of(node.id()));
   }
 
   /** The same for all the nodes of a zone at once. */
@@ -34,30 +60,34 @@ final class StopCheck {
     if (stopping.isEmpty()) {
       throw new IllegalArgumentException("the cluster has no node in a zone named '" + zone + "'");
     }
-    return objections(census, stopping);
+    return new StopCheck(census, _ -> true).objections(stopping);
   }
 
-  private static List<String> objections(Census census, Set<Integer> stopping) {
-    List<String> objections = objectionsOfPartitions(census, stopping);
-    return objections.isEmpty() && !leasesLast(census, stopping)
+  private List<String> objections(Set<Integer> stopping) {
+    List<String> objections = objectionsOfPartitions(stopping);
+    return objections.isEmpty() && !leasesLast(stopping)
         ? List.of("the nodes that stay up would be too few to renew their leases")
         : objections;
   }
 
   /** A node that is being drained has been cleared to stop too, or soon will be. */
-  private static boolean leasesLast(Census census, Set<Integer> stopping) {
+  private boolean stopsToo(Report report) {
+    return report.draining() && goesFirst.test(report);
+  }
+
+  private boolean leasesLast(Set<Integer> stopping) {
     return new Electorate(census.map)
         .isMajority(
             node ->
                 !stopping.contains(node)
                     && census.isServing(node)
-                    && !Objects.requireNonNull(census.reports.get(node)).draining());
+                    && !stopsToo(Objects.requireNonNull(census.reports.get(node))));
   }
 
-  private static List<String> objectionsOfPartitions(Census census, Set<Integer> stopping) {
+  private List<String> objectionsOfPartitions(Set<Integer> stopping) {
     SortedMap<String, Integer> partitionsByReason = new TreeMap<>();
     for (int partition = 0; partition < census.map.placements().size(); partition++) {
-      for (String reason : reasons(census, stopping, partition)) {
+      for (String reason : reasons(stopping, partition)) {
         partitionsByReason.merge(reason, 1, Integer::sum);
       }
     }
@@ -66,7 +96,7 @@ final class StopCheck {
         .toList();
   }
 
-  private static List<String> reasons(Census census, Set<Integer> stopping, int partition) {
+  private List<String> reasons(Set<Integer> stopping, int partition) {
     Placement placement = census.map.placements().get(partition);
     List<Integer> going = placement.members().stream().filter(stopping::contains).sorted().toList();
     if (placement.phase() == Placement.Phase.SWAPPED
@@ -78,7 +108,7 @@ final class StopCheck {
     List<String> reasons = new ArrayList<>();
     for (int node : going) {
       for (int peer : placement.members()) {
-        String fault = peer == node ? "" : fault(census, node, peer, partition);
+        String fault = peer == node ? "" : fault(node, peer, partition);
         if (!fault.isEmpty()) {
           reasons.add(census.name(peer) + " " + fault);
         }
@@ -87,16 +117,16 @@ final class StopCheck {
     return reasons;
   }
 
-  private static String fault(Census census, int stopping, int peer, int partition) {
+  private String fault(int stopping, int peer, int partition) {
     Report report = census.reports.get(peer);
     if (census.map.isRemoved(peer)) {
       return "is gone, and its copies are not restored yet";
     } else if (report == null) {
       return "doesn't answer";
-    } else if (report.outOfService() || (lacksRoom(report) && hasRoom(census, stopping))) {
+    } else if (report.outOfService() || (lacksRoom(report) && hasRoom(stopping))) {
       Trouble why = report.sickness() == Trouble.NONE ? shortageOf(report) : report.sickness();
       return "can't store: its " + why.describe();
-    } else if (report.draining()) {
+    } else if (stopsToo(report)) {
       return "is being drained";
     }
     for (int partner : census.map.placements().get(partition).members()) {
@@ -115,7 +145,7 @@ final class StopCheck {
   }
 
   /** Stopping a node that refuses writes already costs no write, and is how it gets more room. */
-  private static boolean hasRoom(Census census, int node) {
+  private boolean hasRoom(int node) {
     Report report = census.reports.get(node);
     return report != null && !lacksRoom(report);
   }

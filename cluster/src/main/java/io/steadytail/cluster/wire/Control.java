@@ -189,6 +189,7 @@ public sealed interface Control extends Message {
    * @param outOfService whether it can't catch up for that, and so is as good as dead
    * @param warming whether a cache is still being filled after its start
    * @param indexLimit null from release 0.4.0
+   * @param drainWaits whether no command claims that it may stop; null from release 0.5.0
    * @param lacksLua whether it can start no process for scripts; null from release 0.4.0
    * @param figures counters for people and benchmarks
    */
@@ -199,6 +200,7 @@ public sealed interface Control extends Message {
       boolean started,
       @JsonSetter(nulls = Nulls.SET) @Nullable Long unnumberedMillis,
       boolean draining,
+      @JsonSetter(nulls = Nulls.SET) @Nullable Boolean drainWaits,
       int whole,
       long membersDigest,
       List<ShardStatus.Behind> behind,
@@ -242,8 +244,15 @@ public sealed interface Control extends Message {
    * Says that the node is about to be stopped, or no longer is. Answered by {@link Report}.
    *
    * @param renewal whether it counts only if a drain is still on
+   * @param claim tells one command's claim that the node may stop from another's
+   * @param waits whether that claim is withdrawn, rather than made
    */
-  record Drain(boolean on, boolean renewal) implements Control {}
+  record Drain(
+      boolean on,
+      boolean renewal,
+      @JsonSetter(nulls = Nulls.SET) @Nullable Long claim,
+      @JsonSetter(nulls = Nulls.SET) @Nullable Boolean waits)
+      implements Control {}
 
   /** Asks the leader to raise the map's count of accepted losses. Answered by {@link Report}. */
   record CountLoss(long token) implements Control {}

@@ -179,10 +179,10 @@ class GrowthAndLossTest {
     centre.build(3).forEach(Machine::start);
     centre.runFor(4);
     for (Machine machine : old) {
-      centre.command(admin -> admin.drain(machine.name, true));
+      centre.command(admin -> admin.drain(machine.name).begin());
       do {
         centre.runFor(1);
-      } while (!centre.command(admin -> admin.objectionsToStopping(machine.name)).isEmpty());
+      } while (!centre.command(admin -> admin.drain(machine.name).clear()).isEmpty());
       machine.kill();
       machine.start();
     }
@@ -195,7 +195,7 @@ class GrowthAndLossTest {
   void aNodeIsNotSafeToStopWhileAPeerIsDownOrDraining() {
     Datacentre centre = Datacentre.of(3);
     assertThat(objections(centre)).isEmpty();
-    centre.command(admin -> admin.drain("node-1", true));
+    centre.command(admin -> admin.drain("node-1").begin());
     assertThat(objections(centre)).containsExactly("node-1 is being drained (32 partitions)");
     centre.node(1).kill();
     assertThat(objections(centre)).containsExactly("node-1 doesn't answer (32 partitions)");
@@ -207,13 +207,14 @@ class GrowthAndLossTest {
   @Test
   void aDrainOutlivesItsTenMinutesOnlyWhileItIsRenewed() {
     Datacentre centre = Datacentre.of(3);
-    centre.command(admin -> admin.drain("node-1", true));
+    centre.command(admin -> admin.drain("node-1").begin());
     for (int renewals = 0; renewals < 2; renewals++) {
       centre.runFor(310);
-      assertThat(centre.command(admin -> admin.renewDrain("node-1")).orElseThrow()).isTrue();
+      assertThat(centre.command(admin -> admin.drain("node-1").check()).isEmpty()).isTrue();
     }
     centre.runFor(610);
-    assertThat(centre.command(admin -> admin.renewDrain("node-1")).orElseThrow()).isFalse();
+    assertThatThrownBy(() -> centre.command(admin -> admin.drain("node-1").check()))
+        .hasMessageContaining("no longer being drained");
     assertThat(objections(centre)).isEmpty();
   }
 
