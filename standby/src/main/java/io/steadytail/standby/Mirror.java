@@ -50,7 +50,11 @@ public final class Mirror {
   private final Site standby;
   private final FeedOptions feed;
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
+  private final SourceRole sourceRole;
   private @Nullable Run run;
+
+  /** The standby's gate as the mirror started. */
+  private WriteGate followed = WriteGate.FIRST;
 
   /**
    * It has both sites to itself.
@@ -60,6 +64,7 @@ public final class Mirror {
   public Mirror(Site source, Site standby, Duration keep) {
     this.source = source;
     this.standby = standby;
+    sourceRole = new SourceRole(source, standby);
     feed = FeedOptions.all().named(nameFor(standby.id()), keep).withInterval(source.interval);
   }
 
@@ -70,13 +75,7 @@ public final class Mirror {
 
   /** Takes over from any other mirror. The future only ever fails, with the reason for stopping. */
   public CompletableFuture<Boolean> start() {
-    watch(
-        Roles.claim(standby, this::checkFollows)
-            .thenCompose(
-                claim ->
-                    Roles.progressOf(standby, claim.survey())
-                        .thenAccept(saved -> begin(claim.gate(), claim.survey(), saved))));
-    return end;
+    return startAfter(WriteGate.FIRST, Duration.ZERO);
   }
 
   /**
@@ -85,24 +84,55 @@ public final class Mirror {
    * @param before the standby's gate when that wait began
    */
   public CompletableFuture<Boolean> startAfter(WriteGate before, Duration waited) {
-    return standby
-        .gates
-        .look()
-        .thenApply(Survey::gate)
-        .thenCompose(
-            now ->
-                before.follows(source.id())
-                        && now.role() == WriteGate.Role.PRIMARY
-                        && now.generation() > before.generation()
-                    ? endPromoted(now, new SourceRole(source, standby).closeIfLost(now, waited))
-                    : start());
+    followed = before;
+    watch(
+        Roles.claim(standby, this::checkFollows)
+            .thenCompose(
+                claim ->
+                    Roles.progressOf(standby, claim.survey())
+                        .thenAccept(saved -> begin(claim.gate(), claim.survey(), saved)))
+            .exceptionallyCompose(
+                why -> standby.gates.look().thenCompose(now -> giveWay(now.gate(), waited, why))));
+    return end;
   }
 
-  private <T> CompletableFuture<T> endPromoted(WriteGate gate, CompletableFuture<String> closing) {
-    return closing.thenApply(
-        outcome -> {
-          throw new RefusedException(describeStranger(gate) + outcome);
-        });
+  /**
+   * Ends a mirror that can't hold the standby, once it has done its part in a promotion. That takes
+   * two steps, and a mirror that left after the first would leave a lost source open.
+   *
+   * @param waited for how long the source is known to have been silent
+   * @param why what to end with, if no promotion comes
+   */
+  private <T> CompletableFuture<T> giveWay(WriteGate now, Duration waited, Throwable why) {
+    if (isPromotion(now)) {
+      return sourceRole
+          .closeIfLost(now, waited)
+          .thenApply(
+              outcome -> {
+                throw new RefusedException(describeStranger(now) + outcome);
+              });
+    } else if (!now.follows(source.id()) || !now.isClaimedToOpen()) {
+      return CompletableFuture.failedFuture(why);
+    }
+    // The promotion may never end. Once the source answers, a new mirror could be copying again.
+    return sourceRole
+        .measureSilence()
+        .thenCompose(
+            silence ->
+                standby
+                    .gates
+                    .look()
+                    .thenCompose(
+                        next ->
+                            silence.isZero() && !isPromotion(next.gate())
+                                ? CompletableFuture.failedFuture(why)
+                                : giveWay(next.gate(), waited.plus(silence), why)));
+  }
+
+  private boolean isPromotion(WriteGate gate) {
+    return followed.follows(source.id())
+        && gate.role() == WriteGate.Role.PRIMARY
+        && gate.generation() > followed.generation();
   }
 
   /** Null until it has claimed the standby. */
@@ -111,22 +141,27 @@ public final class Mirror {
   }
 
   private void begin(WriteGate own, Survey survey, Checkpoint saved) {
-    checkHolds(own, survey.gate());
+    if (!survey.gate().equals(own)) {
+      throw displacedBy(survey.gate());
+    }
     run = new Run(own, survey.losses(), saved);
     run.start();
   }
 
   private void checkFollows(WriteGate gate) {
     Roles.require(gate.follows(source.id()), describeStranger(gate));
+    followed = gate;
   }
 
   private String describeStranger(WriteGate gate) {
     return Roles.describe(standby, gate) + ", not a standby of " + source.id();
   }
 
-  private void checkHolds(WriteGate own, WriteGate found) {
-    checkFollows(found);
-    Roles.require(found.equals(own), "another mirror or command has taken the standby over");
+  private RefusedException displacedBy(WriteGate gate) {
+    return new RefusedException(
+        gate.follows(source.id())
+            ? "another mirror or command has taken the standby over"
+            : describeStranger(gate));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // This is where failures end up.
@@ -171,7 +206,6 @@ public final class Mirror {
     private final Writes writes;
     private final Sweeps sweeps;
     private final Drain drain;
-    private final SourceRole sourceRole = new SourceRole(source, standby);
     private final Predicate<byte[]> isData = Checkpoint.isData(source.id(), standby.id());
     private final Backlog backlog = new Backlog(this::onApplied);
 
@@ -360,11 +394,10 @@ public final class Mirror {
     }
 
     private CompletableFuture<Survey> checkStandby(Survey now) {
-      if (now.losses() == losses && now.gate().role() == WriteGate.Role.PRIMARY) {
-        return endPromoted(now.gate(), sourceRole.closeIfLost(now.gate()));
-      } else if (now.losses() == losses) {
-        checkHolds(gate, now.gate());
-        return CompletableFuture.completedFuture(now);
+      if (now.losses() == losses) {
+        return now.gate().equals(gate)
+            ? CompletableFuture.completedFuture(now)
+            : giveWay(now.gate(), Duration.ZERO, displacedBy(now.gate()));
       }
       // The loss may have taken the role, and left the standby closed. Once an operator has opened
       // it, applications may have written, though this gate could still outrank that opening.

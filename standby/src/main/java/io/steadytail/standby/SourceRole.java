@@ -37,25 +37,32 @@ final class SourceRole {
    * Closes a lost source as soon as it returns, if the standby is still promoted then. One that
    * answers now is not lost, so the promotion may be a drill.
    *
+   * @param silent for how long it gave no answer before the mirror saw the promotion. After long
+   *     enough it counts as lost, even if it has just returned
    * @return what to add to the mirror's last words
    */
-  CompletableFuture<String> closeIfLost(WriteGate promoted) {
+  CompletableFuture<String> closeIfLost(WriteGate promoted, Duration silent) {
     WriteGate last = seen;
     if (last != null && last.role() == Role.STANDBY) {
       return completedFuture("");
     }
+    return silent.compareTo(untilLost()) >= 0
+        ? closeOnReturn(last, promoted)
+        : measureSilence()
+            .thenCompose(
+                silence -> silence.isZero() ? completedFuture("") : closeOnReturn(last, promoted));
+  }
+
+  /** Zero if the source answers before it counts as lost. */
+  CompletableFuture<Duration> measureSilence() {
     return source
         .gates
         .probe(INTERVALS_UNTIL_LOST)
-        .thenCompose(
-            found -> found.isPresent() ? completedFuture("") : closeOnReturn(last, promoted));
+        .thenApply(found -> found.isPresent() ? Duration.ZERO : untilLost());
   }
 
-  /** The same for a source that kept a starting mirror waiting, and has only just answered. */
-  CompletableFuture<String> closeIfLost(WriteGate promoted, Duration silent) {
-    return silent.compareTo(source.interval.multipliedBy(INTERVALS_UNTIL_LOST)) >= 0
-        ? closeOnReturn(null, promoted)
-        : closeIfLost(promoted);
+  private Duration untilLost() {
+    return source.interval.multipliedBy(INTERVALS_UNTIL_LOST);
   }
 
   /**
