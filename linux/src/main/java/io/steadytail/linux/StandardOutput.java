@@ -18,6 +18,9 @@ import java.nio.file.Path;
 /** Says when what was printed can no longer be lost in the kernel's buffers. */
 public final class StandardOutput {
   private static final int NUMBER = 1;
+
+  public static final Path PATH = Path.of("/proc/self/fd/" + NUMBER);
+
   private static final int KIND_BITS = 0xF000;
   private static final int PIPE = 0x1000;
   private static final int FILE = 0x8000;
@@ -41,8 +44,7 @@ public final class StandardOutput {
 
   /** Syncs a file, or waits until a pipe or a socket is empty. It fails if the reader has gone. */
   public static void awaitDelivery() throws IOException {
-    int kind =
-        (int) Files.getAttribute(Path.of("/proc/self/fd/" + NUMBER), "unix:mode") & KIND_BITS;
+    int kind = (int) Files.getAttribute(PATH, "unix:mode") & KIND_BITS;
     if (kind == FILE) {
       FileDescriptor.out.sync();
     } else if (kind == PIPE) {

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.core.exc.JacksonIOException;
 
 /** Prints the change feed. */
 @Command(name = "changes", description = "Print a line of JSON for each key, and for each change.")
@@ -73,8 +72,6 @@ public final class ChangesCommand implements Subcommand {
       }
     } catch (SteadytailException failure) {
       throw new CommandFailure(String.valueOf(failure.getMessage()));
-    } catch (JacksonIOException unwritable) {
-      throw new CommandFailure("can't write the output: " + unwritable.getOriginalMessage());
     }
     return 0;
   }
@@ -97,15 +94,18 @@ public final class ChangesCommand implements Subcommand {
   }
 
   private void follow(FeedOptions options) throws IOException {
-    var lines = new JsonLines(new FileOutputStream(FileDescriptor.out));
     var stalls = new Stalls();
+    var output =
+        new FeedOutput(new FileOutputStream(FileDescriptor.out), StandardOutput.PATH, cursorFile);
+    Runtime.getRuntime().addShutdownHook(new Thread(output::stop, "exit"));
     try (var feed = ChangeFeed.open(ConsumerOptions.settingsOf(cluster), options)) {
       // The first cursor is saved at once, or --from-now would skip again after a stop.
       long savedNanos = System.nanoTime() - SAVE_EVERY.toNanos();
       while (!feed.hasEnded()) {
         ChangeFeed.Batch batch = feed.poll(SAVE_EVERY);
-        batch.events().forEach(lines::print);
-        lines.flush();
+        if (!output.print(batch.events())) {
+          return; // The process is ending, and the cursor must not pass what was left out.
+        }
         var _ = stalls.note(feed);
         boolean due = feed.hasEnded() || System.nanoTime() - savedNanos >= SAVE_EVERY.toNanos();
         if (cursorFile != null && due) {
@@ -115,6 +115,7 @@ public final class ChangesCommand implements Subcommand {
           savedNanos = System.nanoTime();
         }
       }
+      output.end();
       feed.flush();
     }
   }

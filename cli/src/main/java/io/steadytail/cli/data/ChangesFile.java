@@ -2,12 +2,12 @@ package io.steadytail.cli.data;
 
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.client.feed.FeedEvent;
+import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import tools.jackson.core.exc.JacksonIOException;
 
 /** A new file of {@link JsonLines}, which only its owner can read. It is named once it is whole. */
 final class ChangesFile implements AutoCloseable {
@@ -15,7 +15,7 @@ final class ChangesFile implements AutoCloseable {
   private final Path folder;
   private final Path draft;
   private final FileOutputStream out;
-  private final JsonLines lines;
+  private final BufferedOutputStream lines;
   private long changes;
 
   ChangesFile(Path file) throws IOException {
@@ -27,14 +27,15 @@ final class ChangesFile implements AutoCloseable {
       throw new CommandFailure("the folder of " + file + " does not exist");
     }
     draft = Files.createTempFile(folder, ".draft", "");
+    draft.toFile().deleteOnExit();
     out = new FileOutputStream(draft.toFile());
-    lines = new JsonLines(out);
+    lines = new BufferedOutputStream(out);
   }
 
   void add(FeedEvent event) {
     try {
-      lines.print(event);
-    } catch (JacksonIOException failure) {
+      lines.write(JsonLines.of(event));
+    } catch (IOException failure) {
       throw unwritable(failure);
     }
     changes += event instanceof FeedEvent.Put || event instanceof FeedEvent.Delete ? 1 : 0;
@@ -46,7 +47,7 @@ final class ChangesFile implements AutoCloseable {
       out.getFD().sync();
       Files.move(draft, file);
       entries.force(true);
-    } catch (IOException | JacksonIOException failure) {
+    } catch (IOException failure) {
       throw unwritable(failure);
     }
     System.out.println("Saved " + changes + " changes to " + file + ".");
@@ -58,7 +59,7 @@ final class ChangesFile implements AutoCloseable {
     Files.deleteIfExists(draft);
   }
 
-  private CommandFailure unwritable(Exception cause) {
+  private CommandFailure unwritable(IOException cause) {
     return new CommandFailure("can't write " + file + ": " + cause.getMessage());
   }
 }

@@ -8,12 +8,10 @@ import io.steadytail.client.feed.FeedEvent;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.collection.WholeValues;
-import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -22,28 +20,23 @@ import tools.jackson.databind.node.ObjectNode;
  * The feed's events as lines of JSON. A line that has any bytes but UTF-8 has them all in Base64.
  */
 final class JsonLines {
-  private static final JsonMapper JSON =
-      JsonMapper.builder().disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE).build();
+  private static final JsonMapper JSON = new JsonMapper();
 
-  private final JsonGenerator out;
   private boolean base64;
 
-  JsonLines(OutputStream to) {
-    out = JSON.writer().withRootValueSeparator("").createGenerator(to);
-  }
+  private JsonLines() {}
 
-  void print(FeedEvent event) {
-    base64 = false;
-    ObjectNode line = lineOf(event);
-    if (base64) {
-      line = lineOf(event).put("base64", true);
+  /** With its line break. */
+  static byte[] of(FeedEvent event) {
+    var encoder = new JsonLines();
+    ObjectNode line = encoder.lineOf(event);
+    if (encoder.base64) {
+      line = encoder.lineOf(event).put("base64", true);
     }
-    JSON.writeTree(out, line.put("partition", event.partition()));
-    out.writeRaw('\n');
-  }
-
-  void flush() {
-    out.flush();
+    byte[] json = JSON.writeValueAsBytes(line.put("partition", event.partition()));
+    byte[] bytes = Arrays.copyOf(json, json.length + 1);
+    bytes[json.length] = '\n';
+    return bytes;
   }
 
   private ObjectNode lineOf(FeedEvent event) {
