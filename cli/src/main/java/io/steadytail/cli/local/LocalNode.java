@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.steadytail.cli.rehearsal.Rehearsal;
 import io.steadytail.cluster.join.Identity;
 import io.steadytail.cluster.wire.SavedFile;
+import io.steadytail.linux.OpenFileLock;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.server.config.NodeConfig;
 import java.io.File;
@@ -14,9 +15,7 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -161,13 +160,8 @@ record LocalNode(LocalCluster cluster, int index) {
     return mentions(process, "/" + name() + ".conf");
   }
 
-  /** Asking takes the folder's lock for a moment, in which a node could not start. */
   boolean isFolderInUse() throws IOException {
-    try (var lock = FileChannel.open(file("/lock"))) {
-      return lock.tryLock(0, Long.MAX_VALUE, true) == null;
-    } catch (NoSuchFileException _) {
-      return false;
-    }
+    return OpenFileLock.isInUse(file("/lock"));
   }
 
   /** A process has no command line for a moment, as the launcher hands over to the JVM. */

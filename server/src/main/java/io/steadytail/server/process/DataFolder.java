@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.steadytail.engine.log.HighWater;
+import io.steadytail.linux.OpenFileLock;
 import io.steadytail.replica.Provenance;
 import io.steadytail.server.config.NodeConfig;
 import io.steadytail.server.config.Values;
@@ -38,9 +39,9 @@ final class DataFolder implements AutoCloseable {
   private final Map<Path, Marks> marks = new ConcurrentHashMap<>();
   private final Path path;
   private final Host host;
-  private final FileChannel lock;
+  private final OpenFileLock lock;
 
-  private DataFolder(Path path, Host host, FileChannel lock) {
+  private DataFolder(Path path, Host host, OpenFileLock lock) {
     this.path = path;
     this.host = host;
     this.lock = lock;
@@ -64,12 +65,17 @@ final class DataFolder implements AutoCloseable {
 
   /** For a command that changes it while no node runs. */
   static DataFolder lockStopped(Path path, Host host) throws IOException {
-    var lock = FileChannel.open(createDurably(path).resolve(LOCK), CREATE, WRITE);
-    if (lock.tryLock() == null) {
-      lock.close();
-      throw new IOException("the data folder " + path + " is already in use by another process");
+    Path file = createDurably(path).resolve(LOCK);
+    // A node of the previous release may have lost its lock, but still has the file open.
+    if (OpenFileLock.isInUse(file)) {
+      throw inUse(path);
     }
-    return new DataFolder(path, host, lock);
+    FileChannel.open(file, CREATE, WRITE).close();
+    return new DataFolder(path, host, OpenFileLock.tryTake(file).orElseThrow(() -> inUse(path)));
+  }
+
+  private static IOException inUse(Path path) {
+    return new IOException("the data folder " + path + " is already in use by another process");
   }
 
   /** The number that the node joined with, so that a bigger machine keeps it. */
@@ -141,8 +147,7 @@ final class DataFolder implements AutoCloseable {
   private static void syncWithContents(Path folder) throws IOException {
     try (var entries = Files.newDirectoryStream(folder, Files::isReadable)) {
       for (Path entry : entries) {
-        // Closing any descriptor of the lock's file would give the lock up.
-        if (Files.isRegularFile(entry) && !entry.endsWith(LOCK)) {
+        if (Files.isRegularFile(entry)) {
           Origin.sync(entry);
         } else if (String.valueOf(entry.getFileName()).matches(CONTROL + "|shard-[0-9]+")) {
           syncWithContents(entry);
@@ -176,7 +181,7 @@ final class DataFolder implements AutoCloseable {
    */
   void keepMarks(int shard, Runnable awaitTurn) {
     Marks kept = marksOf(shardFolders().get(shard));
-    while (lock.isOpen()) {
+    while (lock.isHeld()) {
       kept.keep();
       LockSupport.parkNanos(MARK_AGAIN_NANOS);
       awaitTurn.run();
