@@ -55,7 +55,7 @@ public final class FolderMove {
         markAsStopped(shard, last, last.reached());
       }
       Files.deleteIfExists(folder.resolve(LastRun.LINK_OF_0_5));
-      HandOverMark mark = contentsOf(folder);
+      HandOverMark mark = HandOverMark.of(subfoldersOf(folder));
       mark.write(folder.resolve(MARK));
       Origin.sync(folder);
       Beat.awaitAge();
@@ -129,7 +129,7 @@ public final class FolderMove {
           "%s is not from the hand-over with the ticket %s. Copy the original again, to a new folder"
               .formatted(folder, ticket));
     }
-    Optional<String> lacking = mark.lackedBy(contentsOf(folder));
+    Optional<String> lacking = mark.lackedBy(subfoldersOf(folder));
     if (lacking.isPresent()) {
       throw new IOException(
           folder.resolve(lacking.get())
@@ -137,10 +137,10 @@ public final class FolderMove {
     }
   }
 
-  private static HandOverMark contentsOf(Path folder) throws IOException {
+  private static List<Path> subfoldersOf(Path folder) throws IOException {
     List<Path> subfolders = new ArrayList<>(shardsOf(folder));
     subfolders.add(folder.resolve(DataFolder.CONTROL));
-    return HandOverMark.of(subfolders);
+    return subfolders;
   }
 
   private static DataFolder lock(Path folder) throws IOException {

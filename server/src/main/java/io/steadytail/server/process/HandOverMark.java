@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,7 +26,7 @@ import java.util.zip.CheckedInputStream;
  * <p>An old copy agrees with its own mark, so the operator carries a digest of the mark, the
  * <i>ticket</i>, from the original to the copy.
  *
- * @param lines for each file, its name and its checksum
+ * @param lines for each file, its name and its SHA-256
  */
 record HandOverMark(List<String> lines) {
   /** These tell the original from its copies, and a hand-over changes them. */
@@ -37,20 +42,41 @@ record HandOverMark(List<String> lines) {
 
   private static final int TICKET_LENGTH = 13;
 
+  /** The previous release lists CRCs, which show a store's file only by its length and damage. */
+  private static final Pattern LINE_WITH_CRC = Pattern.compile(".* \\p{XDigit}{8}");
+
+  private interface Digest {
+    String of(Path file) throws IOException;
+  }
+
   /** Reads every file in them. */
   static HandOverMark of(List<Path> subfolders) throws IOException {
-    List<String> lines = new ArrayList<>();
+    return new HandOverMark(linesOf(subfolders, HandOverMark::sha256Of));
+  }
+
+  private static List<String> linesOf(List<Path> subfolders, Digest digest) throws IOException {
+    List<Path> files = new ArrayList<>();
     for (Path subfolder : subfolders) {
       try (var entries = Files.list(subfolder)) {
-        for (Path file : entries.filter(Files::isRegularFile).toList()) {
-          String name = String.valueOf(file.getFileName());
-          if (!LEFT_OUT.matcher(name).matches()) {
-            lines.add("%s/%s %08x".formatted(subfolder.getFileName(), name, checksumOf(file)));
-          }
-        }
+        entries
+            .filter(Files::isRegularFile)
+            .filter(file -> !LEFT_OUT.matcher(String.valueOf(file.getFileName())).matches())
+            .forEach(files::add);
       }
     }
-    return new HandOverMark(lines.stream().sorted().toList());
+    try {
+      return files.parallelStream().map(file -> lineOf(file, digest)).sorted().toList();
+    } catch (UncheckedIOException unreadable) {
+      throw unreadable.getCause();
+    }
+  }
+
+  private static String lineOf(Path file, Digest digest) {
+    try {
+      return file.subpath(file.getNameCount() - 2, file.getNameCount()) + " " + digest.of(file);
+    } catch (IOException cause) {
+      throw new UncheckedIOException(cause);
+    }
   }
 
   static HandOverMark read(Path file) throws IOException {
@@ -67,8 +93,10 @@ record HandOverMark(List<String> lines) {
   }
 
   /** The name of a file that is missing there, or differs. Further files do no harm. */
-  Optional<String> lackedBy(HandOverMark found) {
-    Set<String> present = Set.copyOf(found.lines);
+  Optional<String> lackedBy(List<Path> subfolders) throws IOException {
+    boolean hasCrcs = lines.stream().allMatch(LINE_WITH_CRC.asMatchPredicate());
+    Set<String> present =
+        Set.copyOf(linesOf(subfolders, hasCrcs ? HandOverMark::crcOf : HandOverMark::sha256Of));
     return lines.stream()
         .filter(line -> !present.contains(line))
         .map(line -> line.substring(0, line.lastIndexOf(' ')))
@@ -77,10 +105,21 @@ record HandOverMark(List<String> lines) {
         .findFirst();
   }
 
-  private static long checksumOf(Path file) throws IOException {
+  /** A CRC won't do: each sector ends in its own, which makes that of the whole a constant. */
+  private static String sha256Of(Path file) throws IOException {
+    try (var bytes = Files.newInputStream(file);
+        var in = new DigestInputStream(bytes, MessageDigest.getInstance("SHA-256"))) {
+      in.transferTo(OutputStream.nullOutputStream());
+      return HexFormat.of().formatHex(in.getMessageDigest().digest());
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new AssertionError(impossible);
+    }
+  }
+
+  private static String crcOf(Path file) throws IOException {
     try (var in = new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
       in.transferTo(OutputStream.nullOutputStream());
-      return in.getChecksum().getValue();
+      return "%08x".formatted(in.getChecksum().getValue());
     }
   }
 }

@@ -1,15 +1,21 @@
 package io.steadytail.server.process;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.steadytail.engine.io.Sectors;
 import io.steadytail.replica.Provenance;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.CRC32C;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +99,40 @@ class FolderMoveTest {
     Files.copy(original.resolve(LOG), copy.resolve(LOG), REPLACE_EXISTING);
     FolderMove.adopt(copy, ticket, false);
     assertThat(start(copy)).isEqualTo(Provenance.OWN);
+  }
+
+  @Test
+  void aCopyIsRefusedIfAStoresFileWasWrittenInPlaceSince() throws Exception {
+    Files.write(original.resolve(LOG), sectorOf("old"));
+    Path copy = copy("copy");
+    Files.write(original.resolve(LOG), sectorOf("new"));
+    String ticket = FolderMove.handOver(original);
+    Files.copy(original.resolve("handed-over"), copy.resolve("handed-over"));
+
+    assertThatThrownBy(() -> FolderMove.adopt(copy, ticket, false)).hasMessageContaining(LOG);
+  }
+
+  @Test
+  void aHandOverByThePreviousReleaseIsCheckedByItsCrcs() throws Exception {
+    Files.writeString(original.resolve(LOG), "123456789");
+    var mark = new HandOverMark(List.of("control/node 00000000", LOG + " e3069283"));
+    mark.write(original.resolve("handed-over"));
+    Path copy = copy("copy");
+    Files.writeString(copy.resolve(LOG), "12345678");
+
+    assertThatThrownBy(() -> FolderMove.adopt(copy, mark.ticket(), false))
+        .hasMessageContaining(LOG);
+    Files.writeString(copy.resolve(LOG), "123456789");
+    FolderMove.adopt(copy, mark.ticket(), false);
+    assertThat(start(copy)).isEqualTo(Provenance.OWN);
+  }
+
+  /** As a store frames it, with its own CRC at the end. */
+  private static byte[] sectorOf(String text) {
+    var sector = ByteBuffer.allocate(Sectors.BYTES).order(LITTLE_ENDIAN).put(text.getBytes(UTF_8));
+    var crc = new CRC32C();
+    crc.update(sector.array(), 0, Sectors.BYTES - Integer.BYTES);
+    return sector.putInt(Sectors.BYTES - Integer.BYTES, (int) crc.getValue()).array();
   }
 
   @Test
