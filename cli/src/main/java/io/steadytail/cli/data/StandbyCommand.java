@@ -75,8 +75,13 @@ public final class StandbyCommand implements Subcommand {
     try (var sites = new Sites()) {
       Site next = sites.connect(cluster);
       Site old = sites.connect(from);
+      // An earlier run may have stopped the writes, at a time that nobody knows.
+      boolean wasOpen = sites.await(old.gates::look).gate().role() == Role.PRIMARY;
       Duration stopped = sites.await(() -> new Switchover(old, next, limit).run());
-      System.out.println("Switched. Writes stopped for " + seconds(stopped.toMillis()) + ".");
+      System.out.println(
+          wasOpen
+              ? "Switched. Writes stopped for " + seconds(stopped.toMillis()) + "."
+              : "Switched. The source had stopped taking writes before this command began.");
       printRole(sites, next);
       printRole(sites, old);
       forgetMirror(from.settings(), sites.onLoop(next::id));
