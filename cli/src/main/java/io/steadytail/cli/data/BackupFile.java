@@ -17,10 +17,12 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -38,18 +40,26 @@ import org.jspecify.annotations.Nullable;
  * deletion    -2:2, key length:2, key, check:4
  * relisting   -3:2, partition:2, check:4
  * checkpoint  -4:2, length:4, the feed's cursor, length:4, check:4
+ * seal        a checkpoint whose cursor is "STDYSEAL", sum:8
  * end         -1:2, check:4
  * </pre>
  *
- * Each check is the CRC32C of every byte before it, so parts that were dropped or reordered show as
- * well as flipped bits. After a checkpoint, it starts again from that one's check. The end follows
- * a checkpoint.
+ * Each check is the CRC32C of every byte before it. After a checkpoint, it starts again from that
+ * one's check. That shows flipped bits. But a CRC that takes in its own value keeps only 16 bits of
+ * what came before, too few to show parts that were dropped or reordered. So a <i>seal</i> with a
+ * sum of all earlier checks follows the header and each checkpoint. The last checkpoint is then
+ * written again, and the end follows it.
+ *
+ * <p>The previous release writes no seals. It restores a file that has them, since it reads only
+ * the last cursor.
  *
  * <p>Format 2 has only entries, one for each key, and its header ends at the first check. Format 1
  * is the same, with only strings, whose type is zero.
  */
 final class BackupFile {
   private static final long MAGIC = 0x5354_4459_424b_5550L;
+  private static final long SEAL = 0x5354_4459_5345_414cL;
+  private static final int SEAL_BYTES = 2 * Long.BYTES;
   private static final int FORMAT_OF_FEED = 3;
   private static final int END = -1;
   private static final int DELETION = -2;
@@ -100,6 +110,20 @@ final class BackupFile {
 
   record Checkpoint(byte[] cursor) implements Part {}
 
+  /** What an encoder needs to go on after a check. The sum leaves that check out. */
+  record Sums(int check, long sum) {}
+
+  /**
+   * No step loses a bit of the sum, so a check that is missing or misplaced shows at any distance.
+   */
+  private static long sumWith(long sum, int check) {
+    return Long.rotateLeft((sum ^ Integer.toUnsignedLong(check)) * 0x9E37_79B9_7F4A_7C15L, 31) + 1;
+  }
+
+  private static byte[] sealOf(long sum) {
+    return ByteBuffer.allocate(SEAL_BYTES).putLong(SEAL).putLong(sum).array();
+  }
+
   /** Null if the file is no backup. It reads only the two ends. */
   static byte @Nullable [] lastCursorOf(Path file) throws IOException {
     long size = Files.size(file);
@@ -141,6 +165,8 @@ final class BackupFile {
   static final class Encoder {
     private final CRC32C crc = new CRC32C();
     private final DataOutputStream out;
+    private long sum;
+    private byte @Nullable [] cursor;
 
     Encoder(OutputStream to) {
       var buffered = new BufferedOutputStream(to, BUFFER_BYTES);
@@ -156,14 +182,15 @@ final class BackupFile {
         writeId(header.base);
         out.writeInt(header.partitions);
         writeCheck();
+        writeCheckpoint(sealOf(sum));
       }
       out.flush();
     }
 
     /** In place of {@link #begin}, for a stream that stands just before a checkpoint's check. */
-    void resume(int check) throws IOException {
-      crc.reset();
-      out.writeInt(check);
+    void resume(Sums last) throws IOException {
+      sum = last.sum;
+      restartWith(last.check);
       out.flush();
     }
 
@@ -190,12 +217,11 @@ final class BackupFile {
           out.writeShort(RELISTING);
           out.writeShort(partition);
         }
-        case Checkpoint(byte[] cursor) -> {
-          out.writeShort(CHECKPOINT);
-          out.writeInt(cursor.length);
-          out.write(cursor);
-          out.writeInt(cursor.length);
-          resume((int) crc.getValue());
+        case Checkpoint(byte[] reached) -> {
+          cursor = reached;
+          writeCheckpoint(reached);
+          writeCheckpoint(sealOf(sum));
+          out.flush();
           return;
         }
       }
@@ -203,6 +229,9 @@ final class BackupFile {
     }
 
     void end() throws IOException {
+      if (cursor != null) {
+        writeCheckpoint(cursor);
+      }
       out.writeShort(END);
       writeCheck();
       out.flush();
@@ -213,8 +242,26 @@ final class BackupFile {
       out.writeLong(id.getLeastSignificantBits());
     }
 
+    private void writeCheckpoint(byte[] bytes) throws IOException {
+      out.writeShort(CHECKPOINT);
+      out.writeInt(bytes.length);
+      out.write(bytes);
+      out.writeInt(bytes.length);
+      restartWith((int) crc.getValue());
+    }
+
+    private void restartWith(int check) throws IOException {
+      crc.reset();
+      writeCheck(check);
+    }
+
     private void writeCheck() throws IOException {
-      out.writeInt((int) crc.getValue());
+      writeCheck((int) crc.getValue());
+    }
+
+    private void writeCheck(int check) throws IOException {
+      out.writeInt(check);
+      sum = sumWith(sum, check);
     }
   }
 
@@ -226,7 +273,11 @@ final class BackupFile {
     private final DataInputStream in;
     private @Nullable Header header;
     private byte @Nullable [] cursor;
-    private int lastCheck;
+    private Sums latest = new Sums(0, 0);
+    private Sums lastSums = latest;
+    private long sum;
+    private boolean hasSeals;
+    private boolean isAtCheckpoint;
     private long entries;
 
     Reader(Path file) throws IOException {
@@ -272,8 +323,9 @@ final class BackupFile {
       return cursor;
     }
 
-    int lastCheck() {
-      return lastCheck;
+    /** Those at the end of that checkpoint, or of its seal. */
+    Sums lastSums() {
+      return lastSums;
     }
 
     /** How many it has taken from its stream beyond the last part. */
@@ -322,12 +374,14 @@ final class BackupFile {
     private @Nullable Part readPart(Header of) throws IOException {
       int kind = in.readShort();
       requireIntact(kind >= (of.isOfFeed() ? LARGE_VALUE : END));
+      boolean followsCheckpoint = isAtCheckpoint;
+      isAtCheckpoint = kind == CHECKPOINT;
       if (kind == END) {
-        readCheck();
-        requireIntact(in.read() < 0);
+        requireIntact(!hasSeals);
+        readEnd();
         return null;
       } else if (kind == CHECKPOINT) {
-        return readCheckpoint();
+        return readCheckpoint(of, followsCheckpoint);
       }
       Part part =
           switch (kind) {
@@ -360,15 +414,43 @@ final class BackupFile {
           ValueType.of(packed));
     }
 
-    private Checkpoint readCheckpoint() throws IOException {
+    /** In a file with seals, a checkpoint counts only once its seal has passed. */
+    private @Nullable Part readCheckpoint(Header of, boolean followsCheckpoint) throws IOException {
+      long before = sum;
+      byte[] bytes = readCursor();
+      if (!hasSeals) {
+        hasSeals = bytes.length == SEAL_BYTES && ByteBuffer.wrap(bytes).getLong() == SEAL;
+        if (hasSeals) {
+          requireIntact(Arrays.equals(bytes, sealOf(before)));
+          return readPart(of);
+        }
+      } else {
+        int next = in.readShort();
+        if (next == END) {
+          requireIntact(followsCheckpoint && Arrays.equals(bytes, cursor));
+          readEnd();
+          return null;
+        }
+        byte[] seal = sealOf(sum);
+        requireIntact(next == CHECKPOINT && Arrays.equals(readCursor(), seal));
+      }
+      cursor = bytes;
+      lastSums = latest;
+      return new Checkpoint(bytes);
+    }
+
+    private byte[] readCursor() throws IOException {
       byte[] bytes = readBytes(in.readInt(), MAX_CURSOR_BYTES);
       requireIntact(in.readInt() == bytes.length);
-      int check = (int) crc.getValue();
+      latest = new Sums((int) crc.getValue(), sum);
       crc.reset();
-      requireIntact(in.readInt() == check);
-      lastCheck = check;
-      cursor = bytes;
-      return new Checkpoint(bytes);
+      readCheck(latest.check);
+      return bytes;
+    }
+
+    private void readEnd() throws IOException {
+      readCheck();
+      requireIntact(in.read() < 0);
     }
 
     private byte[] readBytes(int length, int most) throws IOException {
@@ -379,8 +461,12 @@ final class BackupFile {
     }
 
     private void readCheck() throws IOException {
-      int expected = (int) crc.getValue();
+      readCheck((int) crc.getValue());
+    }
+
+    private void readCheck(int expected) throws IOException {
       requireIntact(in.readInt() == expected);
+      sum = sumWith(sum, expected);
     }
 
     private void requireIntact(boolean intact) {

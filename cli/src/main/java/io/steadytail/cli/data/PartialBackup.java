@@ -11,6 +11,7 @@ import io.steadytail.cli.data.BackupFile.Encoder;
 import io.steadytail.cli.data.BackupFile.Header;
 import io.steadytail.cli.data.BackupFile.Part;
 import io.steadytail.linux.Descriptor;
+import io.steadytail.linux.OpenFileLock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,10 +30,7 @@ final class PartialBackup implements Closeable {
   private final Path target;
   private final Path path;
   private final FileChannel channel;
-
-  /** It stays open, since closing any descriptor of a file ends the process's lock on it. */
-  private final Descriptor descriptor;
-
+  private @Nullable OpenFileLock lock;
   private CompletableFuture<?> syncing = CompletableFuture.completedFuture(true);
 
   PartialBackup(Path target) throws IOException {
@@ -43,18 +41,19 @@ final class PartialBackup implements Closeable {
             path,
             Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    descriptor = new Descriptor(path);
     out = new Encoder(Channels.newOutputStream(channel));
   }
 
   /** Returns the cursor that an earlier run got to, if any. */
   byte @Nullable [] begin(Header header) throws IOException {
-    if (channel.tryLock() == null) {
-      throw new CommandFailure("another backup is writing " + path);
-    }
+    lock =
+        OpenFileLock.tryTake(path)
+            .orElseThrow(() -> new CommandFailure("another backup is writing " + path));
     // Pages whose write has failed stay in the cache, where they pass for saved.
     channel.force(false);
-    descriptor.dropCachedPages();
+    try (var descriptor = new Descriptor(path)) {
+      descriptor.dropCachedPages();
+    }
     var earlier = new BackupFile.Reader(path, Channels.newInputStream(channel));
     if (channel.size() > 0 && !earlier.header().equals(header)) {
       throw new CommandFailure(path + " is from another cluster or another --after: delete it");
@@ -64,7 +63,7 @@ final class PartialBackup implements Closeable {
     if (kept == 0) {
       out.begin(header);
     } else {
-      out.resume(earlier.lastCheck());
+      out.resume(earlier.lastSums());
     }
     return earlier.cursor();
   }
@@ -85,8 +84,13 @@ final class PartialBackup implements Closeable {
 
   @Override
   public void close() throws IOException {
-    descriptor.close();
-    channel.close();
+    try {
+      channel.close();
+    } finally {
+      if (lock != null) {
+        lock.close();
+      }
+    }
   }
 
   private void awaitSync() {

@@ -1,5 +1,6 @@
 package io.steadytail.cli.data;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,13 +13,19 @@ import io.steadytail.cli.data.BackupFile.Header;
 import io.steadytail.cli.data.BackupFile.Part;
 import io.steadytail.cli.data.BackupFile.Relisting;
 import io.steadytail.core.ValueType;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,11 +75,11 @@ class ChainTest {
   @Test
   void aRunThatWasCutAnywhereResumesFromItsLastWholeCheckpoint() throws IOException {
     Path first = write("first", null, put("a", "1"));
-    long checkpointEnd = Files.size(first) - 6;
+    long checkpointEnd = Files.size(first) - bytesAfterLastSeal("first");
     byte[] longer =
         Files.readAllBytes(
             write("longer", null, put("a", "1"), new Checkpoint(bytes("first")), put("b", "1")));
-    for (int length = 56; length < longer.length - 6; length++) {
+    for (int length = 56; length < longer.length - bytesAfterLastSeal("longer"); length++) {
       Path file = folder.resolve("resumed" + length);
       Files.write(Path.of(file + ".partial"), Arrays.copyOf(longer, length));
       boolean kept = length >= checkpointEnd;
@@ -81,6 +88,94 @@ class ChainTest {
         finish(partial, "last", put("c", "1"));
       }
       assertThat(restored(file)).isEqualTo(kept ? List.of("a=1", "c=1") : List.of("c=1"));
+    }
+  }
+
+  /** Among so many entries, dozens of pairs leave the running CRC in the same state. */
+  @Test
+  void entriesThatAreCutOutOrRepeatedWhereTheirChecksAgreeAreNoticed() throws IOException {
+    Part[] entries =
+        IntStream.range(1000, 5000)
+            .mapToObj(i -> put("" + i, "v" + i * 7919 % 10))
+            .toArray(Part[]::new);
+    byte[] whole = Files.readAllBytes(write("full", null, entries));
+    int entryBytes = 24;
+    int firstEnd = new String(whole, ISO_8859_1).indexOf("1000v") + 10;
+    Map<Long, Integer> endOfState = new HashMap<>();
+    int cuts = 0;
+    for (int end = firstEnd; end < firstEnd + entries.length * entryBytes; end += entryBytes) {
+      Integer earlier = endOfState.put(stateAfter(whole, end), end);
+      if (earlier != null) {
+        assertDamaged(joined(whole, earlier, end));
+        assertDamaged(joined(whole, end, earlier));
+        cuts++;
+      }
+    }
+    assertThat(cuts).isGreaterThan(10);
+  }
+
+  /** A CRC that takes in its own value ends in a state that depends on that value alone. */
+  private static long stateAfter(byte[] file, int end) {
+    int check = ByteBuffer.wrap(file).getInt(end - Integer.BYTES);
+    return check ^ Integer.reverseBytes(check);
+  }
+
+  private static byte[] joined(byte[] file, int upTo, int thenFrom) {
+    return ByteBuffer.allocate(upTo + file.length - thenFrom)
+        .put(file, 0, upTo)
+        .put(file, thenFrom, file.length - thenFrom)
+        .array();
+  }
+
+  @Test
+  void everyRunOfPartsThatIsCutOutOrRepeatedIsNoticed() throws IOException {
+    byte[] whole =
+        Files.readAllBytes(
+            write("f", null, put("a", "1"), new Checkpoint(bytes("f")), put("a", "1")));
+    int[] ends = {32, 24, 30, 20, 15, 30, 20, 15, 30, 15, 6};
+    Arrays.parallelPrefix(ends, Integer::sum);
+    assertThat(whole).hasSize(ends[ends.length - 1]);
+    for (int upTo : ends) {
+      for (int thenFrom : ends) {
+        if (upTo != thenFrom) {
+          assertDamaged(joined(whole, upTo, thenFrom));
+        }
+      }
+    }
+  }
+
+  private static void assertDamaged(byte[] file) throws IOException {
+    try (var reader = new BackupFile.Reader(Path.of("backup"), new ByteArrayInputStream(file))) {
+      assertThatThrownBy(reader::verify).isInstanceOf(CommandFailure.class);
+    }
+  }
+
+  @Test
+  void aRunOfThePreviousReleaseIsResumed() throws IOException {
+    Path file = folder.resolve("resumed");
+    Files.write(
+        Path.of(file + ".partial"),
+        HexFormat.of()
+            .parseHex(
+                "53544459424b55500000000300000000000000010000000000000002349d78e0"
+                    + "00000000000000000000000000000000000000024f66618c0001000000010000"
+                    + "00000000000061315d357262fffc00000005666972737400000005179c4e5b"));
+
+    try (var partial = new PartialBackup(file)) {
+      assertThat(partial.begin(header(null))).isEqualTo(bytes("first"));
+      finish(partial, "last", put("c", "1"));
+    }
+
+    assertThat(restored(file)).containsExactly("a=1", "c=1");
+  }
+
+  @Test
+  void aSecondRunIsRefusedThoughTheFirstHasClosedAnotherDescriptorOfItsFile() throws IOException {
+    try (var first = new PartialBackup(folder.resolve("full"))) {
+      first.begin(header(null));
+      assertThat(Files.readAllBytes(folder.resolve("full.partial"))).isNotEmpty();
+
+      assertThatThrownBy(() -> write("full", null)).hasMessageContaining("another backup");
     }
   }
 
@@ -96,6 +191,11 @@ class ChainTest {
       assertThatThrownBy(() -> write("next", null)).isInstanceOf(CommandFailure.class);
       assertThat(place).hasBinaryContent(content);
     }
+  }
+
+  /** The last checkpoint again, and the end. */
+  private static int bytesAfterLastSeal(String cursor) {
+    return 14 + cursor.length() + 6;
   }
 
   /** A backup's name serves as its last cursor. */
