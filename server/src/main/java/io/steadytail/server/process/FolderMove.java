@@ -1,5 +1,7 @@
 package io.steadytail.server.process;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import io.steadytail.engine.log.HighWater;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FolderMove {
   private static final String MARK = "handed-over";
+
+  /** The mark's name after an adoption, by which a repeat of the command is known. */
+  private static final String USED_MARK = "adopted";
 
   private FolderMove() {}
 
@@ -73,6 +78,17 @@ public final class FolderMove {
   public static void adopt(Path folder, @Nullable String ticket, boolean force) throws IOException {
     try (var _ = lock(folder)) {
       boolean isMarked = Files.exists(folder.resolve(MARK));
+      if (!isMarked && !isCopy(folder)) {
+        if (ticket != null && markWith(ticket, folder.resolve(USED_MARK)).isPresent()) {
+          Origin.sync(folder); // The first run may have been killed before this.
+          return;
+        } else if (ticket != null) {
+          throw notFromHandOver(folder, ticket);
+        } else if (!force) {
+          throw new IOException(
+              folder + " is its node's own already, so there is nothing to adopt");
+        }
+      }
       if (!force && !isMarked) {
         throw new IOException(
             folder
@@ -86,7 +102,7 @@ public final class FolderMove {
                 + " adopted, or ever will be, add --force");
       }
       if (ticket != null) {
-        requireAsHandedOver(folder, ticket.strip());
+        requireAsHandedOver(folder, ticket);
       } else if (!force) {
         throw new IOException(
             folder
@@ -106,7 +122,9 @@ public final class FolderMove {
         }
       }
       Files.deleteIfExists(folder.resolve(LastRun.LINK_OF_0_5));
-      Files.deleteIfExists(folder.resolve(MARK));
+      if (isMarked) {
+        Files.move(folder.resolve(MARK), folder.resolve(USED_MARK), ATOMIC_MOVE);
+      }
       Origin.sync(folder);
     }
   }
@@ -122,19 +140,26 @@ public final class FolderMove {
   }
 
   private static void requireAsHandedOver(Path folder, String ticket) throws IOException {
-    Path file = folder.resolve(MARK);
-    HandOverMark mark = Files.exists(file) ? HandOverMark.read(file) : null;
-    if (mark == null || !mark.ticket().equals(ticket)) {
-      throw new IOException(
-          "%s is not from the hand-over with the ticket %s. Copy the original again, to a new folder"
-              .formatted(folder, ticket));
-    }
+    HandOverMark mark =
+        markWith(ticket, folder.resolve(MARK)).orElseThrow(() -> notFromHandOver(folder, ticket));
     Optional<String> lacking = mark.lackedBy(subfoldersOf(folder));
     if (lacking.isPresent()) {
       throw new IOException(
           folder.resolve(lacking.get())
               + " is missing, or not as it was handed over. Copy the original again, to a new folder");
     }
+  }
+
+  private static Optional<HandOverMark> markWith(String ticket, Path file) throws IOException {
+    return Files.exists(file)
+        ? Optional.of(HandOverMark.read(file)).filter(mark -> mark.ticket().equals(ticket.strip()))
+        : Optional.empty();
+  }
+
+  private static IOException notFromHandOver(Path folder, String ticket) {
+    return new IOException(
+        "%s is not from the hand-over with the ticket %s. Copy the original again, to a new folder"
+            .formatted(folder, ticket.strip()));
   }
 
   private static List<Path> subfoldersOf(Path folder) throws IOException {

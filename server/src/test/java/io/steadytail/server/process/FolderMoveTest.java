@@ -153,6 +153,26 @@ class FolderMoveTest {
   }
 
   @Test
+  void aRepeatedAdoptionChangesNothingAndVouchesForNoOtherFolder() throws Exception {
+    String ticket = FolderMove.handOver(original);
+    Path adopted = copy("adopted");
+    FolderMove.adopt(adopted, ticket, false);
+
+    FolderMove.adopt(adopted, ticket, false);
+    FolderMove.adopt(adopted, ticket, true);
+
+    assertThatThrownBy(() -> FolderMove.adopt(adopted, "another", false))
+        .hasMessageContaining("not from the hand-over");
+    assertThatThrownBy(() -> FolderMove.adopt(adopted, null, false))
+        .hasMessageContaining("nothing to adopt");
+    original = adopted;
+    Path later = copy("later");
+    assertThatThrownBy(() -> FolderMove.adopt(later, ticket, false))
+        .hasMessageContaining("was not handed over");
+    assertThat(start(adopted)).isEqualTo(Provenance.OWN);
+  }
+
+  @Test
   void theOriginalIsTakenBackOnlyByForce() throws Exception {
     FolderMove.handOver(original);
 
