@@ -6,7 +6,6 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
-import io.steadytail.client.tail.Peer;
 import io.steadytail.client.tally.Basis;
 import io.steadytail.client.tally.Permit;
 import io.steadytail.client.tally.Votes;
@@ -22,8 +21,7 @@ import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.protocol.quorum.Stamped;
 import io.steadytail.protocol.quorum.Time;
-import java.util.Arrays;
-import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +38,9 @@ public final class Write extends Operation<Boolean> {
   private static final int BULKY_BYTES = 64 << 10;
 
   private static final int USUAL_STEPS = 2;
+
+  /** Not none, since a lapse also ends the partition's earlier writes that are under way. */
+  private static final int LAST_BUDGET_MICROS = 1_000_000;
 
   private enum Phase {
     /** Two voters each reserve the key's next version. The write takes the higher. */
@@ -254,7 +255,20 @@ public final class Write extends Operation<Boolean> {
   @Override
   void onFailure() {
     if (asked != null && !sent && mayHaveReserved(asked)) {
-      releaseAt(asked).run();
+      releaseAt(asked);
+    } else if (asked != null && sent && item != null) {
+      giveUpEarly(asked, item.version());
+    }
+  }
+
+  /** The replicas would otherwise await the value for as long as this write had left. */
+  private void giveUpEarly(Seats seats, Version version) {
+    long now = context.loop.nowNanos();
+    if (leftNanos(now) > 1000L * LAST_BUDGET_MICROS) {
+      for (Seat seat : seats.all) {
+        var reserve = new Request.Reserve(seat.peer.nextId(), key, version, LAST_BUDGET_MICROS);
+        seat.peer.send(reserve, Kind.UNTIMED, null, now);
+      }
     }
   }
 
@@ -264,7 +278,7 @@ public final class Write extends Operation<Boolean> {
     if (asked == null || sent) {
       return false;
     }
-    releaseAt(asked).run();
+    releaseAt(asked);
     drawWriter();
     proposalsAsked = 0;
     item = null;
@@ -288,24 +302,26 @@ public final class Write extends Operation<Boolean> {
    * A reservation that is left holds up the key's conditional writes until it lapses, which it
    * can't if a seal has stranded it. All three hear, since a seal also copies it.
    */
-  private Runnable releaseAt(Seats seats) {
-    List<Peer> voters = Arrays.stream(seats.all).map(seat -> seat.peer).toList();
-    var release = new Request.Release(key, writer);
-    return () -> voters.forEach(voter -> voter.release(release));
+  private void releaseAt(Seats seats) {
+    releaseAt(seats, seat -> true);
   }
 
-  /** The value ends a reservation too, and in an overload each further message counts. */
-  private void releaseUnlessAllStore(Seats seats) {
+  private void releaseAt(Seats seats, Predicate<Seat> isTold) {
+    var release = new Request.Release(key, writer);
     for (Seat seat : seats.all) {
-      if (acknowledgements.of(seat.index) != null) {
-        continue;
-      }
-      if (seat.last == null || !seat.last.isOpen()) {
-        releaseAt(seats).run();
-      } else {
-        seat.peer.unlessTaken(seat.last, releaseAt(seats));
+      if (isTold.test(seat)) {
+        seat.peer.release(release);
       }
     }
+  }
+
+  /**
+   * At once, since this coordinator may not last. In an overload each message counts, and the two
+   * that have stored the value can tell by themselves.
+   */
+  private void releaseFurtherProposals(Seats seats, long now) {
+    boolean isOverloaded = !seats.route.stores.admitAtOnce(now);
+    releaseAt(seats, seat -> !isOverloaded || acknowledgements.of(seat.index) == null);
   }
 
   private Phase phase() {
@@ -365,7 +381,7 @@ public final class Write extends Operation<Boolean> {
     acknowledgements.put(seat.index, vote);
     if (acknowledgements.quorum() != 0) {
       if (proposalsAsked > 2) {
-        releaseUnlessAllStore(seats);
+        releaseFurtherProposals(seats, now);
       }
       succeed(existed);
     } else {

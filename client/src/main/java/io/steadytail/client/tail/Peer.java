@@ -173,11 +173,6 @@ public final class Peer {
     releases.send(link);
   }
 
-  /** Runs a release if the call is declined, stays unanswered, or is lost with the link. */
-  public void unlessTaken(Call call, Runnable release) {
-    releases.unlessTaken(call.id, release);
-  }
-
   int readsInFlight(long now) {
     calls.forgetOld(now);
     return calls.reads();
@@ -201,14 +196,6 @@ public final class Peer {
     return link.isUp() ? condition.isDead(now) : down;
   }
 
-  /** Sends the releases that wait for its replies. Those go to other peers too. */
-  void giveUpOnStores() {
-    releases.giveUpOnStores();
-    if (bulk != null) {
-      bulk.giveUpOnStores();
-    }
-  }
-
   void close() {
     link.close();
     dropCalls();
@@ -228,7 +215,6 @@ public final class Peer {
 
   private void hear(Reply reply, long now) {
     condition.heard(now);
-    releases.hear(reply);
     releases.send(link);
     if (reply instanceof Reply.Pending note) {
       hearPending(note, now);

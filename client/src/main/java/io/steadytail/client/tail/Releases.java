@@ -2,12 +2,8 @@ package io.steadytail.client.tail;
 
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.net.Link;
-import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request.Release;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 
 /**
  * Gets releases to one shard, though its link may be down, full or about to break. One that is lost
@@ -20,22 +16,14 @@ final class Releases {
   /** The oldest matter most: no reservation is made on a link that takes nothing. */
   private static final int MOST = 4096;
 
-  /** Longer than a queue usually holds a store, since in an overload each message counts. */
-  private static final long STORE_LOST_NANOS = 2_000_000_000L;
-
   /** A link that has sent something finds out within two seconds that its stream has broken. */
   private static final long BREAK_NOTICED_NANOS = 5_000_000_000L;
 
   private record Sent(long nanos, Release release) {}
 
-  private record Watch(Loop.Timer timer, Runnable release) {}
-
   private final Loop loop;
   private final ArrayDeque<Release> unsent = new ArrayDeque<>(0);
   private final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>(0);
-
-  /** By call. A datagram can be lost alone, so only a store's own reply shows that it arrived. */
-  private final Map<Long, Watch> stores = new LinkedHashMap<>();
 
   Releases(Loop loop) {
     this.loop = loop;
@@ -56,12 +44,6 @@ final class Releases {
     }
   }
 
-  void unlessTaken(long call, Runnable release) {
-    if (stores.size() < MOST) {
-      stores.put(call, new Watch(loop.schedule(STORE_LOST_NANOS, () -> end(call, false)), release));
-    }
-  }
-
   void onAnswered(Call call) {
     while (!unconfirmed.isEmpty()
         && call.sentNanos - unconfirmed.getFirst().nanos() >= BREAK_NOTICED_NANOS) {
@@ -69,30 +51,8 @@ final class Releases {
     }
   }
 
-  void hear(Reply reply) {
-    if (!stores.isEmpty()) {
-      end(reply.id(), !(reply instanceof Reply.Declined));
-    }
-  }
-
   void onLinkLost() {
     unconfirmed.forEach(sent -> add(sent.release()));
     unconfirmed.clear();
-    giveUpOnStores();
-  }
-
-  /** Releases the writes whose stores are still unanswered. */
-  void giveUpOnStores() {
-    List.copyOf(stores.keySet()).forEach(call -> end(call, false));
-  }
-
-  private void end(long call, boolean taken) {
-    Watch watch = stores.remove(call);
-    if (watch != null) {
-      watch.timer().cancel();
-      if (!taken) {
-        watch.release().run();
-      }
-    }
   }
 }

@@ -157,8 +157,6 @@ public final class Routes {
 
   public void close() {
     closed = true;
-    // Nobody else knows of these releases, and each needs all three of its links.
-    peers.values().forEach(Peer::giveUpOnStores);
     List.copyOf(peers.values()).forEach(Peer::close);
     peers.clear();
   }

@@ -40,10 +40,13 @@ public final class Reservations {
   /** They come in bursts, and each save lists all that are stranded. */
   private static final long RELEASES_SAVED_AFTER_NANOS = 100_000_000;
 
+  public final RecentStores recent;
+
   private final Partition partition;
   private final ReservedVersions open;
   private final ReservedVersions stranded;
   private final EndedWrites ended;
+  private final ChosenVersions chosen;
   private boolean savesSoon;
   private long highest;
 
@@ -66,6 +69,8 @@ public final class Reservations {
     private final ReservedVersions.Heap stranded = new ReservedVersions.Heap();
 
     private final EndedWrites ended = new EndedWrites();
+    private final ChosenVersions chosen = new ChosenVersions();
+    private final RecentStores.Heap recent = new RecentStores.Heap();
 
     /** What the writes that are under way may add to the index. */
     public long indexBytes() {
@@ -80,6 +85,8 @@ public final class Reservations {
     this.open = new ReservedVersions(budget.open, mostBytes);
     this.stranded = new ReservedVersions(budget.stranded, mostBytes);
     this.ended = budget.ended;
+    this.chosen = budget.chosen;
+    this.recent = new RecentStores(partition, budget.recent);
     stranded.addAll(partition.state.stranded(), partition.shard.now());
   }
 
@@ -118,7 +125,13 @@ public final class Reservations {
   public void release(byte[] key, long writer) {
     ended.add(key, writer);
     open.removeOf(key, writer);
-    if (stranded.removeOf(key, writer) && !savesSoon) {
+    if (stranded.removeOf(key, writer)) {
+      saveSoon();
+    }
+  }
+
+  private void saveSoon() {
+    if (!savesSoon) {
       savesSoon = true;
       partition.shard.loop().schedule(RELEASES_SAVED_AFTER_NANOS, this::saveReleases);
     }
@@ -129,14 +142,34 @@ public final class Reservations {
     partition.saveCursors();
   }
 
-  /** Whether a request that has waited is of a write that has ended meanwhile. */
+  /** Whether a request has been overtaken by its write's release. */
   public boolean wasReleased(byte[] key, long writer) {
     return ended.contains(key, writer);
   }
 
+  /** The same for its store. */
+  public boolean hasChosen(byte[] key, long writer) {
+    return !chosen.of(key, writer).equals(Version.ABSENT);
+  }
+
   /** Hears of a coordinator's store as soon as it is taken. */
-  public void onStored(Version version) {
+  public void onStored(byte[] key, Version version) {
     passed = Math.max(passed, version.counter());
+    noteChosen(key, version);
+  }
+
+  /** A store that is declined ends no reservation, but shows that none above it is needed. */
+  public void onDeclined(byte[] key, Version version) {
+    noteChosen(key, version);
+    open.lowerTo(key, version);
+    if (stranded.lowerTo(key, version)) {
+      saveSoon();
+    }
+  }
+
+  private void noteChosen(byte[] key, Version version) {
+    chosen.add(key, version);
+    recent.add(key, version);
   }
 
   /** Draws what any write reads into the processor's caches. The result means nothing. */
@@ -364,11 +397,20 @@ public final class Reservations {
   void close() {
     open.clear();
     stranded.clear();
+    recent.clear();
   }
 
   private void strandUnlessEnded(Stranded listed) {
-    List<Stranded.Write> left = listed.writes().stream().filter(each -> !hasEnded(each)).toList();
+    List<Stranded.Write> left =
+        listed.writes().stream().filter(each -> !hasEnded(each)).map(this::atMostChosen).toList();
     stranded.addAll(new Stranded(left, listed.rest(), listed.restKeys()), partition.shard.now());
+  }
+
+  private Stranded.Write atMostChosen(Stranded.Write listed) {
+    Version own = chosen.of(listed.key(), listed.version().writer());
+    return listed.soleWriter() && !own.equals(Version.ABSENT) && listed.version().isAtLeast(own)
+        ? new Stranded.Write(listed.key(), own, true)
+        : listed;
   }
 
   private boolean hasEnded(Stranded.Write write) {

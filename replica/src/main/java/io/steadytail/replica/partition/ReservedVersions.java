@@ -70,9 +70,10 @@ final class ReservedVersions {
       return !merged && version.writer() == writer;
     }
 
+    /** A write's last word counts, since it may give up early. */
     private void set(Version other, long otherDueNanos) {
       version = merged ? version.orNewer(other) : other;
-      dueNanos = dueNanos - otherDueNanos > 0 ? dueNanos : otherDueNanos;
+      dueNanos = merged && dueNanos - otherDueNanos > 0 ? dueNanos : otherDueNanos;
     }
   }
 
@@ -204,6 +205,16 @@ final class ReservedVersions {
       unlink(bucketOf(key), each -> each.isOnlyOf(writer) && Arrays.equals(each.key, key));
     }
     return size < before;
+  }
+
+  /** Returns whether the version's writer had a higher one. */
+  boolean lowerTo(byte[] key, Version version) {
+    Reserved own = size == 0 ? null : highestNamed(key, each -> each.isOnlyOf(version.writer()));
+    if (own == null || version.isAtLeast(own.version)) {
+      return false;
+    }
+    own.version = version;
+    return true;
   }
 
   void removeIf(Predicate<Reserved> test) {

@@ -29,6 +29,7 @@ public final class Seal {
   private final PartitionState state;
   private final Map<Integer, Standing> lastShown;
   private final SealInEscrow inEscrow;
+  private final ReleasesAtASeal releases;
 
   private int term = -1;
   private long termSinceNanos;
@@ -41,10 +42,12 @@ public final class Seal {
     this.state = partition.state;
     this.lastShown = lastShown;
     this.inEscrow = new SealInEscrow(partition, lastShown);
+    this.releases = new ReleasesAtASeal(partition);
     this.excludedSinceNanos = partition.shard.now();
   }
 
   public void tick() {
+    releases.tick();
     if (term != state.fence().term()) {
       term = state.fence().term();
       termSinceNanos = partition.shard.now();
@@ -77,6 +80,7 @@ public final class Seal {
   }
 
   public void tickWhileBehind() {
+    releases.tick();
     Escrow escrow = state.escrow();
     if (escrow != null) {
       inEscrow.tickWhileBehind(escrow);
@@ -138,7 +142,7 @@ public final class Seal {
     int second = partition.sources().get(1);
     if (isSound(first) && isSound(second) && !state.fence().excludesSomeone()) {
       int self = partition.shard.self();
-      return !hasSealedOut(first, self) || !hasSealedOut(second, self);
+      return !hasSealedOut(first, self) || !hasSealedOut(second, self) || !releases.isDone();
     }
     return willSealOut(first, second) || willSealOut(second, first);
   }

@@ -102,11 +102,14 @@ final class Acknowledgements {
   private void writeNow(Link link, Partition partition, Request.Write write) {
     Reason refusal = store(link, partition, write);
     if (refusal != null) {
+      if (refusal != Reason.FORBIDDEN && refusal != Reason.BAD_VERSION) {
+        partition.reservations.onDeclined(write.item().key(), write.item().version());
+      }
       dropWrite(link, write, refusal);
       return;
     }
     counters.add(Event.WRITES, 1);
-    partition.reservations.onStored(write.item().version());
+    partition.reservations.onStored(write.item().key(), write.item().version());
     if (write.prompt()) {
       store.commitSoon();
     }

@@ -47,6 +47,11 @@ final class Reserving {
     if (read.writer() == Request.Read.NO_WRITER) {
       Version held = entry == null ? Version.ABSENT : entry.version();
       partition.slots.of(Slots.of(read.key())).noteRead(read.key(), held);
+    } else if (partition.reservations.wasReleased(read.key(), read.writer())
+        || partition.reservations.hasChosen(read.key(), read.writer())) {
+      // Nothing more would come to end its reservation.
+      Holdups.decline(link, read.id(), Reason.ABSTAINS);
+      return;
     }
     Version proposed =
         read.writer() == Request.Read.NO_WRITER
@@ -81,6 +86,11 @@ final class Reserving {
     }
     if (partition.reservations.hasLapsed(version) && !hasAccepted(partition, key, version)) {
       Holdups.decline(link, reserve.id(), Reason.OLD_ERA);
+      return;
+    }
+    if (partition.reservations.wasReleased(key, version.writer())
+        && !hasAccepted(partition, key, version)) {
+      Holdups.decline(link, reserve.id(), Reason.ABSTAINS);
       return;
     }
     long patienceNanos = patienceNanos(reserve.budgetMicros());

@@ -391,11 +391,7 @@ final class Votes {
       Link link, Partition partition, Request.Read read, long arrivedNanos) {
     return () -> {
       voice.readClock();
-      if (isToWrite(read) && partition.reservations.wasReleased(read.key(), read.writer())) {
-        Holdups.decline(link, read.id(), Reason.ABSTAINS);
-      } else {
-        lookUp(link, partition, read, arrivedNanos);
-      }
+      lookUp(link, partition, read, arrivedNanos);
     };
   }
 

@@ -10,7 +10,6 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -271,17 +270,15 @@ class LaterWriteScenariosTest extends Scene {
     assertTakeIsSaved();
   }
 
-  /** An open bug: a coordinator that dies takes with it the releases that it had yet to send. */
   @Scenario
-  void norOneWhoseCoordinatorEndsJustAfterItsPutIsSaved() throws Exception {
+  void norOneWhoseCoordinatorEndsJustAfterItsPutIsSaved() {
     Gate stores = raiseCAndKeepValuesFromIt();
     putBelowTheProposalOfC().crash();
     saved(startPut(blindTo(c, Duration.ZERO)));
     sealOutA();
     stores.lift();
-    Operation take = take(blindTo(a, Duration.ZERO));
 
-    KnownBug.expectFailure("may yet take effect", () -> saved(take));
+    assertTakeIsSaved();
   }
 
   /** A datagram may pass a release that is stuck on its stream. */
