@@ -79,6 +79,20 @@ class LaterWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void aPutOutranksWhatEitherOfItsTwoReplicasHasMissed() {
+    for (SimNode behind : List.of(b, c)) {
+      SimClient earlier = blindTo(behind, Duration.ZERO);
+      for (int i = 0; i < FAILED_WRITES; i++) {
+        saved(startPut(earlier));
+      }
+
+      Operation put = saved(startPut(blindTo(a, Duration.ZERO)));
+
+      assertThat(read(b, c, KEY)).isEqualTo(put.value());
+    }
+  }
+
+  @Scenario
   void writesOfOtherKeysDoNotHideTheFailedPuts() {
     failOnA(A_LITTLE, this::startPut);
     SimClient later = blindTo(a, Duration.ZERO);
@@ -342,6 +356,7 @@ class LaterWriteScenariosTest extends Scene {
   private void strandAProposalOfCAboveAFailedPut(SimNode unaware) {
     raiseCAndKeepValuesFromIt();
     SimClient writer = newClient();
+    stop(Request.Release.class).from(writer);
     Gate late = stop(Gate.RESERVATIONS).from(writer).to(c);
     Gate first = stop(Gate.RESERVATIONS).from(writer).to(a);
     Operation put = startPut(writer);

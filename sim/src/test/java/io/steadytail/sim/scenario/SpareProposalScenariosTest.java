@@ -197,6 +197,8 @@ class SpareProposalScenariosTest extends Scene {
     assertRefused(finish(writer.put(KEY, 20, Expiry.NEVER, SHORT, NOTHING)));
     late.awaitCatch().deliver();
     pass(1);
+    a.crash();
+    pass(1000);
   }
 
   private void sealOutA() {
@@ -214,8 +216,6 @@ class SpareProposalScenariosTest extends Scene {
   }
 
   private Operation take() {
-    SimClient taker = newClient();
-    stop(Request.class).from(taker).to(a);
-    return taker.change(KEY, List.of(new Command.Delete(null, true)), SHORT, NOTHING);
+    return newClient().change(KEY, List.of(new Command.Delete(null, true)), SHORT, NOTHING);
   }
 }
