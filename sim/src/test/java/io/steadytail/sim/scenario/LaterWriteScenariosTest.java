@@ -10,7 +10,6 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -77,6 +76,20 @@ class LaterWriteScenariosTest extends Scene {
     unlucky.crash();
 
     assertStands(delete);
+  }
+
+  @Scenario
+  void aPutOutranksWhatEitherOfItsTwoReplicasHasMissed() {
+    for (SimNode behind : List.of(b, c)) {
+      SimClient earlier = blindTo(behind, Duration.ZERO);
+      for (int i = 0; i < FAILED_WRITES; i++) {
+        saved(startPut(earlier));
+      }
+
+      Operation put = saved(startPut(blindTo(a, Duration.ZERO)));
+
+      assertThat(read(b, c, KEY)).isEqualTo(put.value());
+    }
   }
 
   @Scenario
@@ -271,17 +284,15 @@ class LaterWriteScenariosTest extends Scene {
     assertTakeIsSaved();
   }
 
-  /** An open bug: a coordinator that dies takes with it the releases that it had yet to send. */
   @Scenario
-  void norOneWhoseCoordinatorEndsJustAfterItsPutIsSaved() throws Exception {
+  void norOneWhoseCoordinatorEndsJustAfterItsPutIsSaved() {
     Gate stores = raiseCAndKeepValuesFromIt();
     putBelowTheProposalOfC().crash();
     saved(startPut(blindTo(c, Duration.ZERO)));
     sealOutA();
     stores.lift();
-    Operation take = take(blindTo(a, Duration.ZERO));
 
-    KnownBug.expectFailure("may yet take effect", () -> saved(take));
+    assertTakeIsSaved();
   }
 
   /** A datagram may pass a release that is stuck on its stream. */
@@ -345,6 +356,7 @@ class LaterWriteScenariosTest extends Scene {
   private void strandAProposalOfCAboveAFailedPut(SimNode unaware) {
     raiseCAndKeepValuesFromIt();
     SimClient writer = newClient();
+    stop(Request.Release.class).from(writer);
     Gate late = stop(Gate.RESERVATIONS).from(writer).to(c);
     Gate first = stop(Gate.RESERVATIONS).from(writer).to(a);
     Operation put = startPut(writer);
