@@ -295,6 +295,13 @@ public final class Replication {
     return parts.catalog.lossMarks.getOrDefault(partition, 0L);
   }
 
+  /** For items from a history that the partition has left, whose marks say nothing any more. */
+  public void forgetLossMark(int partition) {
+    if (parts.catalog.lossMarks.remove(partition) != null) {
+      parts.catalog.save(() -> {});
+    }
+  }
+
   /** It goes into both manifests, so it outlasts damage that takes the partition's state. */
   public void raiseLossMark(int partition, long mark) {
     if (mark > lossMark(partition)) {

@@ -1,5 +1,6 @@
 package io.steadytail.replica;
 
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Invariant;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
@@ -8,6 +9,7 @@ import io.steadytail.replica.partition.Doubt;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Acceptance;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.PeerMessage;
@@ -55,6 +57,11 @@ final class Holding {
 
   /** The last node to show other members, until it has been asked. */
   private int stranger = Member.NONE;
+
+  /** The holders from another history, as of the last inquiry. */
+  private Map<Integer, Moved> opponents = Map.of();
+
+  private long opposedAtNanos;
 
   private Map<Integer, Moved> lastAnswers = Map.of();
   private int savesInFlight;
@@ -121,7 +128,18 @@ final class Holding {
     }
   }
 
-  /** Another holder has pledged or changed the members, and votes may not combine meanwhile. */
+  /** If not, nothing else that the peer shows may be heeded, and an inquiry follows. */
+  boolean sharesHistoryWith(int from, AcceptedLoss shown) {
+    if (!state.watermarks().loss().hasPartedFrom(shown, shard.store().replication())) {
+      return true;
+    }
+    state.doubt().ofHistory = true;
+    stranger = from == Member.NONE ? stranger : from;
+    register.watch(id);
+    return false;
+  }
+
+  /** Another holder has pledged, changed the members or found another history here. */
   void onNews(int from) {
     if (replica != null || keepsCopy) {
       stranger = from;
@@ -131,6 +149,8 @@ final class Holding {
 
   void tick() {
     if (!isSettled() && pace.hasRested()) {
+      // They may have no other cause to ask this node.
+      hasNews |= !opponents.isEmpty();
       ask();
     }
   }
@@ -144,6 +164,7 @@ final class Holding {
         told,
         replica != null && replica.catchUp.isDone(),
         replica != null && replica.catchUp.isFullButGood(),
+        state.isBad(),
         state.watermarks().loss(),
         order);
   }
@@ -202,6 +223,9 @@ final class Holding {
     if (keepsCopy) {
       return waits(Stage.MOVING, List.of());
     }
+    if (waitsForAnotherHistory()) {
+      return waits(Stage.PARTED, List.copyOf(opponents.keySet()));
+    }
     if (!state.isPledged()) {
       return null;
     }
@@ -209,6 +233,15 @@ final class Holding {
     return lost.size() >= 2 && !lost.stream().allMatch(this::isGivenUp)
         ? waits(Stage.WAITING_FOR_OPERATOR, lost)
         : null;
+  }
+
+  /** One side nearly always gives way at once. Release 0.5.0 could not read the stage. */
+  private boolean waitsForAnotherHistory() {
+    return !opponents.isEmpty()
+        && replica != null
+        && !replica.catchUp.hasFenced()
+        && shard.now() - opposedAtNanos >= shard.settings().sealAfter().toNanos()
+        && shard.peers().clusterVersion() >= ClusterVersion.RELEASE_0_6;
   }
 
   private ShardStatus.Behind waits(Stage stage, List<Integer> nodes) {
@@ -221,6 +254,7 @@ final class Holding {
   boolean isSettled() {
     return stranger == Member.NONE
         && !state.isSetAside()
+        && !state.doubt().ofHistory
         && !state.doubt().wantsCanvass()
         && (replica == null
             ? !keepsCopy && !namesSelf(mapped)
@@ -271,6 +305,7 @@ final class Holding {
     if (stranger != Member.NONE) {
       nodes.add(stranger);
     }
+    opponents.values().forEach(other -> nodes.addAll(other.tenure().placement().holders()));
     Set<Integer> involved = Set.copyOf(nodes);
     if (state.doubt().wantsCanvass() || hasNobodyToPassOnAnOrder()) {
       nodes.addAll(register.cluster());
@@ -288,16 +323,24 @@ final class Holding {
     state.doubt().unheard = rivals(lastAnswers).unheard(List.copyOf(nodes));
     lastAnswers = all;
     int inquiry = pace.begin();
+    Map<Integer, Moved> heard = new TreeMap<>();
+    Set<Integer> awaited = new TreeSet<>();
     for (int node : nodes) {
       Peer peer = shard.peers().of(node, id);
       if (peer != null) {
         pace.onCall();
+        awaited.add(node);
         peer.call(
             call -> new PeerMessage.Inquire(shard.self(), id, call, news),
             shard.settings().retryInterval().toNanos(),
             answer -> {
               pace.onEnd(inquiry, answer != null);
-              if (answer instanceof Moved moved
+              Moved moved = null;
+              if (answer instanceof Moved said) {
+                heard.put(node, said);
+                moved = parting().heed(node, said, mapped);
+              }
+              if (moved != null
                   && tenure().equals(asking)
                   && changes == changesBefore
                   && state.reserved() == reserved) {
@@ -313,6 +356,9 @@ final class Holding {
                 }
                 act(succession(answers), rivals(all));
               }
+              if (awaited.remove(node) && awaited.isEmpty()) {
+                settleHistory(heard);
+              }
               if (asksWhenAnswered) {
                 ask();
               }
@@ -320,6 +366,52 @@ final class Holding {
       }
     }
     act(succession(answers), rivals(all));
+  }
+
+  private void settleHistory(Map<Integer, Moved> answers) {
+    Parting rules = parting();
+    if (opponents.isEmpty()) {
+      opposedAtNanos = shard.now();
+    }
+    opponents = rules.opponents(answers);
+    state.doubt().ofHistory = !opponents.isEmpty();
+    if (state.doubt().ofHistory) {
+      register.watch(id);
+      if (rules.givesWay(answers)) {
+        giveWay();
+      }
+    }
+  }
+
+  /**
+   * Keeps the items aside and forgets the rest, since any of its numbers may be above those of the
+   * history that goes on: tenures, terms, eras, bids and gates.
+   */
+  private void giveWay() {
+    boolean hasItems = mayHaveItems();
+    if (replica != null) {
+      register.close(replica);
+      replica = null;
+    }
+    noteChange();
+    opponents = Map.of();
+    state = new PartitionState(mapped, true);
+    if (hasItems) {
+      state.setAside();
+    }
+    shard.store().replication().forgetLossMark(id);
+    keepsCopy = hasItems && !namesSelf(mapped);
+    if (namesSelf(mapped)) {
+      open();
+    }
+    save();
+    ask();
+  }
+
+  private boolean mayHaveItems() {
+    return replica == null
+        ? Holdings.hasItems(shard.store(), id)
+        : replica.hasItems() || replica.partition.ingest.hasCopied();
   }
 
   private void act(Succession rules, Rivals rivals) {
@@ -505,6 +597,20 @@ final class Holding {
 
   private Succession succession(Map<Integer, Moved> answers) {
     return new Succession(shard.self(), tenure(), mapped, answers, this::isRemoved);
+  }
+
+  private Parting parting() {
+    Parting.Copy copy;
+    if (replica != null && replica.catchUp.isDone()) {
+      copy = Parting.Copy.WHOLE;
+    } else if (!state.isBad()) {
+      copy = Parting.Copy.GOOD;
+    } else {
+      copy = mayHaveItems() && !state.isSetAside() ? Parting.Copy.BAD : Parting.Copy.NONE;
+    }
+    AcceptedLoss own = state.watermarks().loss();
+    return new Parting(
+        tenure(), own, copy, other -> own.hasPartedFrom(other, shard.store().replication()));
   }
 
   private Rivals rivals(Map<Integer, Moved> answers) {

@@ -18,7 +18,6 @@ import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.PeerMessage.Moved;
-import io.steadytail.replica.peer.Tenure;
 import io.steadytail.replica.peer.Watermarks;
 import io.steadytail.replica.serve.Desk;
 import java.util.ArrayList;
@@ -192,11 +191,15 @@ final class Holdings implements Holding.Register, Desk.Partitions {
 
   /** Takes in what a peer's message shows. Returns the replica, if both of us hold one. */
   @Nullable Replica learn(PeerMessage message) {
-    if (message instanceof Moved moved && isOfThisShard(moved.partition())) {
+    if (message instanceof Moved moved
+        && isOfThisShard(moved.partition())
+        && shareHistory(moved.partition(), Member.NONE, moved.loss())) {
       show(moved.partition(), Member.NONE, moved.tenure().placement());
     } else if (message instanceof Exchange exchange
         && isOfThisShard(exchange.partition())
-        && !shard.peers().isRemoved(exchange.from())) {
+        && !shard.peers().isRemoved(exchange.from())
+        && shareHistory(
+            exchange.partition(), exchange.from(), exchange.standing().watermarks().loss())) {
       show(exchange.partition(), exchange.from(), exchange.standing().placement());
       Replica replica = byPartition[exchange.partition()];
       if (replica != null
@@ -213,6 +216,11 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     return null;
   }
 
+  private boolean shareHistory(int partition, int from, AcceptedLoss shown) {
+    Holding holding = holdings.get(partition);
+    return holding == null || holding.sharesHistoryWith(from, shown);
+  }
+
   void onInquiry(Link link, PeerMessage.Inquire inquiry) {
     tellTenure(link, inquiry.partition(), inquiry.call());
     Holding holding = holdings.get(inquiry.partition());
@@ -225,15 +233,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     Holding holding = holdings.get(partition);
     Acceptance order = accepted.getOrDefault(partition, Acceptance.NONE);
     if (holding == null) {
-      link.send(
-          new Moved(
-              partition,
-              call,
-              Tenure.hearsay(map.placements().get(partition)),
-              false,
-              false,
-              AcceptedLoss.NONE,
-              order));
+      link.send(Moved.byHearsay(partition, call, map.placements().get(partition), order));
     } else {
       holding.whenSaved(() -> link.send(holding.answer(call, order)));
     }

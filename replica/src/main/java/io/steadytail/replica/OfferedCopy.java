@@ -46,7 +46,8 @@ record OfferedCopy(
    */
   long purgedUpToAfter(AcceptedLoss last) {
     boolean isSound = trust == DiskTrust.GOOD && !store.integrity().hasLostKeys();
-    return isSound && recorded.mark() >= last.mark() ? purgedUpTo : 0;
+    boolean knowsLast = recorded.mark() >= last.mark() && !recorded.hasPartedFrom(last);
+    return isSound && knowsLast ? purgedUpTo : 0;
   }
 
   void addTo(Inventory inventory, AcceptedLoss last) {
@@ -59,7 +60,7 @@ record OfferedCopy(
     long mark = store.replication().lossMark(partition);
     if (mark > 0) {
       // This much outlasts damage that takes the state.
-      inventory.losses().putIfAbsent(partition, AcceptedLoss.of(mark, List.of()));
+      inventory.losses().putIfAbsent(partition, new AcceptedLoss(mark, List.of()));
     }
     if (worthAfter(last).givesValues()) {
       inventory.values().put(partition, store.size(partition).values());

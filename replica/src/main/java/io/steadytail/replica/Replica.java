@@ -175,7 +175,7 @@ final class Replica {
     if (knowsLastLoss) {
       learnEras(peer.eras());
     }
-    partition.inherit(peer.watermarks());
+    partition.inherit(knowsLastLoss ? peer.watermarks() : peer.watermarks().withoutGate());
     long lossMark = state.watermarks().loss().mark();
     if (lossMark > 0 && !state.isSetAside()) {
       partition.shard.store().replication().raiseLossMark(partition.id, lossMark);
@@ -203,7 +203,9 @@ final class Replica {
    * Hears of an earlier loss from an operator's order, since every member may have forgotten it.
    */
   void recall(AcceptedLoss earlier) {
-    if (!partition.isWhole() && earlier.mark() > state.watermarks().loss().mark()) {
+    if (!partition.isWhole()
+        && earlier.mark() > state.watermarks().loss().mark()
+        && !partition.hasPartedFrom(earlier)) {
       checkForMissedLoss(earlier);
       partition.inherit(new Watermarks(0, 0, earlier));
     }
@@ -214,7 +216,7 @@ final class Replica {
     startOver();
   }
 
-  private boolean hasItems() {
+  boolean hasItems() {
     return Holdings.hasItems(partition.shard.store(), partition.id) || partition.slots.haveBegun();
   }
 

@@ -112,7 +112,9 @@ public record ShardStatus(
     /** It is a move's newcomer or leaver. */
     MOVING,
     /** A loss was accepted without this copy, which stays unused until an operator discards it. */
-    SET_ASIDE;
+    SET_ASIDE,
+    /** The nodes hold another history. Only taking the disks of one away ends the wait. */
+    PARTED;
 
     /** Whether the partition's voters may all be whole meanwhile. */
     public boolean takesNoVote() {

@@ -218,7 +218,10 @@ class PeerCodecFuzzTest {
                 new Tenure(moving, 1, false),
                 true,
                 false,
-                new AcceptedLoss(9, List.of(new Position(1, 4))),
+                true,
+                new AcceptedLoss(9, List.of(new Position(1, 4)))
+                    .next(10, List.of(new Position(2, 5)))
+                    .namedAt(7),
                 new Acceptance(12, false, List.of(1, 2, 3), List.of(4))));
     return Stream.concat(exchanges, others);
   }

@@ -125,7 +125,7 @@ public final class Gates {
     private final Map<Integer, Map<Integer, GateState>> undecided = new TreeMap<>();
 
     private final Set<ShardLinks.Shard> asked = new HashSet<>();
-    private Survey survey = Survey.EMPTY;
+    private final List<List<GateState>> decided = new ArrayList<>();
     private int needed;
 
     private record Voter(int node, ShardLinks.Shard shard) {}
@@ -186,14 +186,17 @@ public final class Gates {
       }
       heard.put(node, state);
       List<GateState> votes =
-          heard.values().stream().filter(each -> each.stamp().combinesWith(state.stamp())).toList();
+          heard.values().stream()
+              .filter(each -> each.stamp().combinesWith(state.stamp()))
+              .filter(each -> each.loss() == state.loss())
+              .toList();
       if (isEnough.test(votes)) {
-        survey = survey.with(votes);
+        decided.add(votes);
         undecided.remove(state.partition());
         needed--;
       }
       if (needed == 0) {
-        result.complete(survey);
+        result.complete(Survey.of(decided));
       }
     }
   }

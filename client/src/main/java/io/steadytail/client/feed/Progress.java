@@ -14,7 +14,7 @@ import java.util.Map;
  * @param era the replicas' when the consumer last had everything, or began to list. It can have
  *     missed a delete only once a purge overtakes this
  * @param asOfMillis the replicas' time at that moment
- * @param loss the mark of the last accepted loss that it has been told of
+ * @param loss the name or mark of the last accepted loss that it has been told of
  * @param listing whether a listing of all keys has begun, and not ended
  * @param places by node
  */

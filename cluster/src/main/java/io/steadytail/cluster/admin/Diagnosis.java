@@ -365,7 +365,9 @@ final class Diagnosis {
 
   private static List<Object> cause(Behind behind) {
     boolean waits =
-        behind.stage() == Stage.WAITING_FOR_PEERS || behind.stage() == Stage.MENDING_DAMAGE;
+        behind.stage() == Stage.WAITING_FOR_PEERS
+            || behind.stage() == Stage.MENDING_DAMAGE
+            || behind.stage() == Stage.PARTED;
     return List.of(behind.stage(), waits ? behind.nodes() : List.of());
   }
 
@@ -387,9 +389,14 @@ final class Diagnosis {
           case FETCHING_VALUES, SHORT_OF_ROOM ->
               "is fetching " + (missing > 0 ? missing + " values" : "values");
           case MOVING, SET_ASIDE -> "is taking over from a move";
+          case PARTED -> "holds another history than " + names + ", and can't tell which went on";
         };
     String remedy = BY_ITSELF;
-    if (first.stage() == Stage.WAITING_FOR_PEERS && !down.isEmpty()) {
+    if (first.stage() == Stage.PARTED) {
+      remedy =
+          "a disk that was given up has come back: stop its node, move the folder away, and start"
+              + " the node with an empty one";
+    } else if (first.stage() == Stage.WAITING_FOR_PEERS && !down.isEmpty()) {
       remedy = advice.onSilence(down);
     } else if (first.stage() == Stage.WAITING_FOR_PEERS
         && longest(group) > LONG_WAIT_MILLIS

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -145,13 +146,29 @@ public final class Loss {
               members(partition).stream()
                   .filter(node -> !lost.contains(node) && census.behind(node, partition) == null)
                   .toList();
-          copies.values().stream()
-              .filter(answer -> whole.isEmpty() || whole.contains(answer.node()))
-              .flatMap(answer -> Stream.ofNullable(answer.losses().get(partition)))
-              .max(comparingLong(AcceptedLoss::mark).thenComparingInt(loss -> loss.used().size()))
+          lastLoss(partition, whole.isEmpty() ? copies.keySet() : whole)
               .ifPresent(last -> earlier.put(partition, last));
         });
     return earlier;
+  }
+
+  /** Marks order only one history. It is the members', unless none of them remembers a loss. */
+  private Optional<AcceptedLoss> lastLoss(int partition, Collection<Integer> nodes) {
+    List<Integer> members = nodes.stream().filter(members(partition)::contains).toList();
+    AcceptedLoss history =
+        lossesOf(partition, members)
+            .max(AcceptedLoss.BY_SEEMING_AGE)
+            .or(() -> lossesOf(partition, nodes).max(AcceptedLoss.BY_SEEMING_AGE))
+            .orElse(AcceptedLoss.NONE);
+    return lossesOf(partition, nodes)
+        .filter(loss -> !loss.hasPartedFrom(history))
+        .max(comparingLong(AcceptedLoss::mark).thenComparingInt(loss -> loss.used().size()));
+  }
+
+  private Stream<AcceptedLoss> lossesOf(int partition, Collection<Integer> nodes) {
+    return copies.values().stream()
+        .filter(answer -> nodes.contains(answer.node()))
+        .flatMap(answer -> Stream.ofNullable(answer.losses().get(partition)));
   }
 
   /** Fails if a removed node offers a copy, and can't tell whether it was given up before. */

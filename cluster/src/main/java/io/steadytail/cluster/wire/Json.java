@@ -36,6 +36,8 @@ import io.steadytail.protocol.map.MapHeader;
 import io.steadytail.protocol.map.MemberTraits;
 import io.steadytail.protocol.net.Protobuf;
 import io.steadytail.protocol.proto.MapProto;
+import io.steadytail.replica.peer.AcceptedLoss;
+import java.util.List;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -55,6 +57,15 @@ import tools.jackson.databind.util.StdConverter;
 public final class Json {
   private static final JsonMapper MAPPER = mapper(MapCodec::readDelta);
 
+  /** Release 0.5.0 sends neither, and the record's own module knows no JSON. */
+  private interface LossSinceRelease05 {
+    @JsonSetter(nulls = Nulls.AS_EMPTY)
+    long name();
+
+    @JsonSetter(nulls = Nulls.AS_EMPTY)
+    List<AcceptedLoss.Trace> past();
+  }
+
   private Json() {}
 
   private static JsonMapper mapper(Function<ByteBuf, MapDelta> readDelta) {
@@ -64,6 +75,7 @@ public final class Json {
         .changeDefaultPropertyInclusion(old -> old.withValueInclusion(JsonInclude.Include.NON_NULL))
         .addModule(maps(readDelta))
         .addModule(raft())
+        .addMixIn(AcceptedLoss.class, LossSinceRelease05.class)
         .build();
   }
 

@@ -51,8 +51,26 @@ class LossTest {
     assertThat(read(order, Control.AcceptLoss.class).earlier()).isEmpty();
   }
 
+  @Test
+  void aLossOfThePreviousReleaseHasNoNameAndNoPast() {
+    String asked = "{\"losses\":{\"0\":{\"mark\":9,\"used\":[]}}}";
+
+    assertThat(read(asked, Control.AskCopies.class).losses())
+        .isEqualTo(Map.of(0, new AcceptedLoss(9, List.of())));
+  }
+
+  @Test
+  void aHigherMarkFromAnotherHistoryIsNotTheLastLoss() {
+    AcceptedLoss givenUp = FIRST.next(AcceptedLoss.markOf(3), List.of(new Position(1, 1)));
+    AcceptedLoss since = FIRST.next(AcceptedLoss.markOf(2), List.of(new Position(2, 1))).namedAt(5);
+
+    Loss loss = lossOf(List.of(1, 2, 3), answer(4, givenUp.namedAt(1L << 41)), answer(3, since));
+
+    assertThat(loss.earlier()).isEqualTo(Map.of(0, since));
+  }
+
   private static AcceptedLoss loss(int number) {
-    return AcceptedLoss.of(AcceptedLoss.markOf(number), List.of(new Position(-7, 9)));
+    return new AcceptedLoss(AcceptedLoss.markOf(number), List.of(new Position(-7, 9)));
   }
 
   private static Control.Copies answer(int node, AcceptedLoss last) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Between a consumer and one shard, about many of its partitions. A reply repeats the id. */
 public sealed interface FeedMessage extends LongHaul {
+  /** A loss is known by its name, or else by its mark. Every mark is below this. */
+  long LEAST_NAME_OF_A_LOSS = 1L << 50;
+
   long id();
 
   /**
@@ -56,7 +59,7 @@ public sealed interface FeedMessage extends LongHaul {
    * One whole replica at one instant.
    *
    * @param purged the era of the last purge that it knows of
-   * @param loss the mark of the partition's last accepted loss, or zero
+   * @param loss the name or mark of the partition's last accepted loss, or zero
    * @param nowMillis the earliest that the time may be, or zero if it can't tell
    * @param verdicts one for each check
    */
@@ -146,7 +149,7 @@ public sealed interface FeedMessage extends LongHaul {
   /**
    * One voter at one instant.
    *
-   * @param loss the mark of the partition's last accepted loss, or zero
+   * @param loss the name or mark of the partition's last accepted loss, or zero
    * @param nowMillis as an {@link Answer}'s
    * @param quiet whether it is closed and whole, and knows of no unfinished write
    * @param sealed whether it has a part in every write

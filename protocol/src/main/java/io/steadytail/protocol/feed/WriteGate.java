@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  *
  * @param term its holder's requests are admitted, unless the role is primary
  * @param source the cluster that a standby follows. In another role it names none
- * @param sourcesLoss the mark of the last accepted loss there that it may follow
+ * @param sourcesLoss stands for the accepted losses there that it may follow
  * @param lastStandby the last generation in which the cluster was a standby, or zero if none is
  *     known
  */

@@ -66,6 +66,11 @@ final class Fencing {
 
   private void act(Map<Integer, Standing> answered) {
     PartitionState state = partition.state;
+    if (state.doubt().ofHistory && answered.values().stream().noneMatch(Standing::whole)) {
+      // Disks that were given up could go on through their seal, and so pass for those that serve.
+      waitFor(partition.sources().stream().filter(node -> !answered.containsKey(node)).toList());
+      return;
+    }
     switch (rules.get().decide(answered, !partition.shard.peers().lease().holds())) {
       case Decision.ThroughSeal _ when !partition.shard.peers().lease().mapIsConfirmed() ->
           // This disk may be a snapshot from before the sealed peer was removed (R13).

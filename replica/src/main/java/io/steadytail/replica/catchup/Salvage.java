@@ -2,6 +2,7 @@ package io.steadytail.replica.catchup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
@@ -83,8 +84,18 @@ final class Salvage {
     used.addAll(heads.values());
     // The new era is clean here only once a peer knows of it (R8).
     partition.state.inherit(AcceptedLoss.erasAfter(mark));
+    AcceptedLoss known = partition.state.watermarks().loss();
     // If a peer has recorded this loss already, that record stands.
-    partition.inherit(new Watermarks(0, 0, AcceptedLoss.of(mark, used)));
+    if (mark > known.mark()) {
+      partition.inherit(new Watermarks(0, 0, named(known.next(mark, used))));
+    }
+  }
+
+  /** A replica of 0.5.0 would give the feed the mark, and its votes would not combine with ours. */
+  private AcceptedLoss named(AcceptedLoss loss) {
+    return partition.shard.peers().clusterVersion() >= ClusterVersion.RELEASE_0_6
+        ? loss.namedAt(partition.shard.loop().wallMillis())
+        : loss;
   }
 
   /** Only an operator may then go on without its copy, by accepting the loss again. */

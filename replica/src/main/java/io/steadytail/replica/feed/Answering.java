@@ -99,7 +99,7 @@ final class Answering {
         partition.id,
         partition.stamp(),
         partition.state.eras().tombstonesPurged(),
-        partition.state.watermarks().loss().mark(),
+        partition.state.watermarks().loss().nameOrMark(),
         partition.time.leastMillis(),
         verdicts,
         after == null ? null : list(partition, after, question.upTo(), nowMillis));

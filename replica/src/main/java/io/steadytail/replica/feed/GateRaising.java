@@ -84,7 +84,7 @@ final class GateRaising {
             partition.id,
             partition.stamp(),
             partition.gate(),
-            partition.state.watermarks().loss().mark(),
+            partition.state.watermarks().loss().nameOrMark(),
             partition.time.leastMillis(),
             quiet,
             partition.holdsEveryWrite()));

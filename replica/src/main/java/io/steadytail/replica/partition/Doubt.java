@@ -10,6 +10,9 @@ public final class Doubt {
   /** Whether the map names later members, and nothing has shown yet that it is wrong. */
   public boolean ofMembers;
 
+  /** Whether a holder from another history has been heard, and neither has given way yet. */
+  public boolean ofHistory;
+
   /** Those whose answers it waits for. */
   public List<Integer> unheard = List.of();
 

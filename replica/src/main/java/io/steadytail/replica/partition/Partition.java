@@ -14,6 +14,7 @@ import io.steadytail.protocol.quorum.Reply.Held.Role;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.paged.PartCopies;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
@@ -470,6 +471,7 @@ public final class Partition {
                 if (!closed
                     && answer instanceof Exchange exchange
                     && !contradicts(exchange.standing().placement())
+                    && !hasPartedFrom(exchange.standing().watermarks().loss())
                     && !state.incarnations().supersede(node, exchange.standing())) {
                   accepted.learn(node, exchange.standing());
                   done.accept(exchange);
@@ -503,6 +505,11 @@ public final class Partition {
         && (!other.members().equals(own.members())
             || other.epoch() == own.epoch()
             || (state.isPledged() && other.epoch() > own.epoch()));
+  }
+
+  /** Whether a peer that shows this loss is from another history, and must not be heeded (R11). */
+  public boolean hasPartedFrom(AcceptedLoss shown) {
+    return state.watermarks().loss().hasPartedFrom(shown, shard.store().replication());
   }
 
   public boolean isClosed() {

@@ -487,6 +487,9 @@ public final class PartitionState {
   public void forgetLostDisks() {
     cursors.clear(); // They would make the new disks seem old.
     changeIncarnations(incarnations.withoutFences());
+    // Its generation may be higher than any since, if the others went on from older folders.
+    watermarks = watermarks.withoutGate();
+    markUnsaved();
   }
 
   // How far it has pulled from each peer.

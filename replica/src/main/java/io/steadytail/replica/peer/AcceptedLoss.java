@@ -2,20 +2,55 @@ package io.steadytail.replica.peer;
 
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Replication;
+import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.quorum.Stamp;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The last time that a partition went on without some of its writes (R11). From then on, whole
  * members no longer hold all that an older copy may.
  *
- * @param mark higher with each loss. It starts from the map's count of them, since every disk that
- *     knew of the last one may be gone
+ * <p>Folders that are put back forget the losses since, and their marks then recur or fall. So
+ * marks order two losses only if these have not {@linkplain #hasPartedFrom parted}.
+ *
+ * @param mark higher with each loss of one history. It starts from the map's count of them, since
+ *     every disk that knew of the last one may be gone
  * @param used how far each copy that was taken in had got. A node's id would not do, since the node
  *     may get back a disk that it did not have then
+ * @param name its time and a digest, which no other history repeats. Zero below cluster version 5
+ * @param past of the losses before it, the latest first
  */
-public record AcceptedLoss(long mark, List<Position> used) {
+public record AcceptedLoss(long mark, List<Position> used, long name, List<Trace> past) {
   public static final AcceptedLoss NONE = new AcceptedLoss(0, List.of());
+
+  /**
+   * A member's store ran under this opening when a loss took it in. Openings are random, and a
+   * folder that is put back gets a new one.
+   */
+  public record Trace(long mark, long opening) {}
+
+  private static final int MEMBERS = 3;
+
+  /** A copy from before these many seems to have parted, and so waits to hear who serves. */
+  private static final int MAX_PAST = 6 * MEMBERS;
+
+  private static final int DIGEST_BITS_IN_A_NAME = 20;
+
+  /** Members that record one loss at once give it different names, and must settle on one. */
+  private static final Comparator<AcceptedLoss> WITHIN_A_HISTORY =
+      Comparator.comparingLong(AcceptedLoss::mark)
+          .thenComparingLong(AcceptedLoss::name)
+          .thenComparingInt(loss -> loss.past.size());
+
+  /** Only a guess between histories that have parted, since it goes by clocks. */
+  public static final Comparator<AcceptedLoss> BY_SEEMING_AGE =
+      Comparator.comparingLong(AcceptedLoss::name)
+          .thenComparingLong(AcceptedLoss::mark)
+          .thenComparingLong(AcceptedLoss::digest);
 
   /** It must fit in a partition's state. A node that is left off only keeps its copy longer. */
   private static final int MAX_USED = 16;
@@ -40,11 +75,67 @@ public record AcceptedLoss(long mark, List<Position> used) {
   /** Past this many, eras would run out. Later losses are still ordered. */
   private static final int MOST_LEAPS = 400;
 
+  public AcceptedLoss(long mark, List<Position> used) {
+    this(mark, used, 0, List.of());
+  }
+
   /**
+   * The loss that follows this one.
+   *
    * @param copies the members' first
    */
-  public static AcceptedLoss of(long mark, List<Position> copies) {
-    return new AcceptedLoss(mark, copies.stream().limit(MAX_USED).toList());
+  public AcceptedLoss next(long nextMark, List<Position> copies) {
+    Set<Long> seen = new HashSet<>();
+    List<Trace> before = traces().filter(each -> seen.add(each.opening)).limit(MAX_PAST).toList();
+    return new AcceptedLoss(nextMark, copies.stream().limit(MAX_USED).toList(), 0, before);
+  }
+
+  public AcceptedLoss namedAt(long wallMillis) {
+    long time =
+        Math.clamp(
+            wallMillis,
+            FeedMessage.LEAST_NAME_OF_A_LOSS >> DIGEST_BITS_IN_A_NAME,
+            Long.MAX_VALUE >> (DIGEST_BITS_IN_A_NAME + 1));
+    long low = digest() & ((1L << DIGEST_BITS_IN_A_NAME) - 1);
+    return new AcceptedLoss(mark, used, time << DIGEST_BITS_IN_A_NAME | low, past);
+  }
+
+  /** What the feed's cursors and a standby's gate know it by (R15, R16). */
+  public long nameOrMark() {
+    return name == 0 ? mark : name;
+  }
+
+  /** Whether neither history holds the other's last loss. A bare mark can't tell. */
+  public boolean hasPartedFrom(AcceptedLoss other) {
+    return !used.isEmpty()
+        && !other.used.isEmpty()
+        && !(mark == other.mark && used.equals(other.used))
+        && !includes(other)
+        && !other.includes(this);
+  }
+
+  /** The same, as a store that last knew this loss sees it. One that took it in is its own. */
+  public boolean hasPartedFrom(AcceptedLoss other, Replication store) {
+    return hasPartedFrom(other)
+        && !(other.mark >= mark
+            && other.used.stream().anyMatch(each -> each.opening() == store.opening()));
+  }
+
+  /** Members that record one loss at once have pulled from each other, so they share an opening. */
+  private boolean includes(AcceptedLoss other) {
+    List<Long> theirs = other.ownTraces().map(Trace::opening).toList();
+    return traces().anyMatch(each -> each.mark >= other.mark && theirs.contains(each.opening));
+  }
+
+  private Stream<Trace> traces() {
+    return Stream.concat(ownTraces(), past.stream());
+  }
+
+  private Stream<Trace> ownTraces() {
+    return used.stream()
+        .limit(MEMBERS)
+        .filter(each -> !each.equals(Position.START))
+        .map(each -> new Trace(mark, each.opening()));
   }
 
   /** The least mark of a loss that the map counted as this one. */
@@ -105,12 +196,20 @@ public record AcceptedLoss(long mark, List<Position> used) {
 
   /** Whether this loss went on without a store's copy, which last knew of {@code known}. */
   public boolean leftOut(Replication store, int partition, AcceptedLoss known) {
-    return mark > known.mark
-        && mark > store.lossMark(partition)
-        && used.stream().noneMatch(store::hasEverReached);
+    return known.hasPartedFrom(this, store)
+        || (mark > known.mark
+            && mark > store.lossMark(partition)
+            && used.stream().noneMatch(store::hasEverReached));
   }
 
+  /** The two must not have parted. */
   AcceptedLoss orLater(AcceptedLoss other) {
-    return other.mark > mark ? other : this;
+    return WITHIN_A_HISTORY.compare(other, this) > 0 ? other : this;
+  }
+
+  /** It is part of a partition's sum, which must not depend on the release. */
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(mark) + used.hashCode();
   }
 }

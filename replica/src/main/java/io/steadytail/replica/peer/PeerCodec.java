@@ -206,6 +206,7 @@ public final class PeerCodec implements Codec {
         .setTenure(Protos.write(moved.tenure()))
         .setWhole(moved.whole())
         .setFull(moved.full())
+        .setBad(moved.bad())
         .setLoss(Protos.write(moved.loss()))
         .setOrder(ExchangeCodec.write(moved.order()))
         .build();
@@ -218,6 +219,7 @@ public final class PeerCodec implements Codec {
         Protos.read(moved.getTenure()),
         moved.getWhole(),
         moved.getFull(),
+        moved.getBad(),
         Protos.read(moved.getLoss()),
         ExchangeCodec.read(moved.getOrder()));
   }

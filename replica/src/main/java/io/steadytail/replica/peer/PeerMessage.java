@@ -1,6 +1,7 @@
 package io.steadytail.replica.peer;
 
 import io.steadytail.engine.Pulse;
+import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Message;
 import java.util.List;
 
@@ -75,15 +76,16 @@ public sealed interface PeerMessage extends Message {
   /**
    * Asks who holds a partition. Answered by {@link Moved}.
    *
-   * @param news whether the sender has just pledged or changed the members
+   * @param news whether the sender has just pledged, changed the members or met another history
    */
   record Inquire(int from, int partition, long call, boolean news) implements PeerMessage {}
 
   /**
-   * Answers an inquiry, and any call whose placement the receiver doesn't share.
+   * Answers an inquiry, and any call whose placement or history the receiver doesn't share.
    *
    * @param whole whether the sender has a replica that holds every value
    * @param full whether it has a replica on a good disk that lacks room
+   * @param bad whether its copy, if it has one, is known bad
    * @param order the last that the sender has heard for the partition from an operator
    */
   record Moved(
@@ -92,7 +94,14 @@ public sealed interface PeerMessage extends Message {
       Tenure tenure,
       boolean whole,
       boolean full,
+      boolean bad,
       AcceptedLoss loss,
       Acceptance order)
-      implements PeerMessage {}
+      implements PeerMessage {
+    /** The answer of a node that knows of the partition only from a map. */
+    public static Moved byHearsay(int partition, long call, Placement mapped, Acceptance order) {
+      return new Moved(
+          partition, call, Tenure.hearsay(mapped), false, false, true, AcceptedLoss.NONE, order);
+    }
+  }
 }

@@ -112,8 +112,11 @@ public final class Protos {
   }
 
   public static FieldsProto.AcceptedLoss write(AcceptedLoss loss) {
-    var out = FieldsProto.AcceptedLoss.newBuilder().setMark(loss.mark());
+    var out = FieldsProto.AcceptedLoss.newBuilder().setMark(loss.mark()).setName(loss.name());
     loss.used().forEach(position -> out.addUsed(write(position)));
+    for (AcceptedLoss.Trace each : loss.past()) {
+      out.addPastBuilder().setMark(each.mark()).setOpening(each.opening());
+    }
     return out.build();
   }
 
@@ -122,7 +125,13 @@ public final class Protos {
         loss.getMark(),
         loss.getUsedCount() == 0
             ? List.of()
-            : loss.getUsedList().stream().map(Protos::read).toList());
+            : loss.getUsedList().stream().map(Protos::read).toList(),
+        loss.getName(),
+        loss.getPastCount() == 0
+            ? List.of()
+            : loss.getPastList().stream()
+                .map(each -> new AcceptedLoss.Trace(each.getMark(), each.getOpening()))
+                .toList());
   }
 
   public static FieldsProto.Watermarks write(Watermarks watermarks) {

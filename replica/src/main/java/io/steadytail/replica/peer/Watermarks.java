@@ -33,6 +33,10 @@ public record Watermarks(
     return new Watermarks(gate, 0, 0, AcceptedLoss.NONE, Consumers.NONE);
   }
 
+  public Watermarks withoutGate() {
+    return new Watermarks(WriteGate.FIRST, ceiling, lapsed, loss, consumers);
+  }
+
   public Watermarks inheriting(Watermarks peer) {
     return new Watermarks(
         gate.orLater(peer.gate),

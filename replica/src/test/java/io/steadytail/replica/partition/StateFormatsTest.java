@@ -65,7 +65,11 @@ final class StateFormatsTest {
     long large = 1L << 55;
     Position far = new Position(-1, large);
     state.inherit(new Eras(1 << 29, 1 << 29, 0, 1 << 29, large, large, large));
-    AcceptedLoss loss = AcceptedLoss.of(large, Collections.nCopies(99, far));
+    AcceptedLoss loss = AcceptedLoss.NONE;
+    for (int i = 1; i < 99; i++) {
+      loss = loss.next(large, List.of(new Position(-i, large)));
+    }
+    loss = loss.next(large, Collections.nCopies(99, far)).namedAt(large);
     state.inherit(new Watermarks(large, large, loss));
     for (int i = 10; i < 99; i++) {
       var hold = new Consumers.Hold("x".repeat(22) + i, 1 << 29, 1 << 29, large, large);
