@@ -29,6 +29,12 @@ public record Patch(
     byte[] notes) {
   public static final byte[] NO_NOTES = {};
 
+  /** The most that a store logs in one batch. Its files have room for two of those. */
+  public static final int MOST_LOGGED_BYTES = 30 << 20;
+
+  /** What a store logs with each page, beside the key. */
+  public static final int PAGE_HEADER_BYTES = 76;
+
   private static final int FIXED_BYTES = 4 * Long.BYTES + 5 * Integer.BYTES;
 
   public boolean isWhole() {
@@ -118,6 +124,14 @@ public record Patch(
   /** The {@link #notes} of an encoded one. */
   public static byte[] notesOf(byte[] bytes) {
     return readArray(ByteBuffer.wrap(bytes).position(4 * Long.BYTES + 2 * Integer.BYTES));
+  }
+
+  /** The most that a store logs for an encoded one. Each page repeats the key, even if empty. */
+  public static long loggedBytesOf(byte[] bytes, int keyBytes) {
+    ByteBuffer in = ByteBuffer.wrap(bytes).position(4 * Long.BYTES + 2 * Integer.BYTES);
+    readArray(in);
+    readArray(in);
+    return bytes.length + (in.getInt() + 2L) * (keyBytes + PAGE_HEADER_BYTES);
   }
 
   private static Version readVersion(ByteBuffer in) {

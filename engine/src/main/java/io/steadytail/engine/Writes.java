@@ -86,7 +86,9 @@ final class Writes {
       return Put.ACCEPTED; // It has no pages to heal any with.
     }
     Invariant.check(!paged.lacksBaseOf(partition, item), "a patch is put on its base");
-    if (index.isTooFullToEnlarge(partition, item, work != Work.FOREGROUND)) {
+    if (item.type().isPaged() && !fitOneBatch(List.of(item))) {
+      return Put.BUSY;
+    } else if (index.isTooFullToEnlarge(partition, item, work != Work.FOREGROUND)) {
       return Put.INDEX_FULL;
     }
     boolean newKey = (earlier == null && ref == Index.NONE) || paged.addsPages(partition, item);
@@ -175,6 +177,9 @@ final class Writes {
 
   /** Another replica has decided on these, so at the least they get the room of a copy. */
   private Put roomFor(int partition, List<Item> items, boolean admitted) {
+    if (!fitOneBatch(items)) {
+      return Put.BUSY;
+    }
     int valueBytes = Group.valueBytesOf(items);
     boolean newKey = items.stream().anyMatch(item -> addsEntries(partition, item));
     if ((newKey && index.isFull(true))
@@ -190,6 +195,19 @@ final class Writes {
       return Put.DISK_FULL;
     }
     return !admitted && parts.log.isOverrun() ? Put.BUSY : Put.ACCEPTED;
+  }
+
+  /** The limits on requests bound all else, but not what many small pages add. */
+  private static boolean fitOneBatch(List<Item> items) {
+    long bytes = 0;
+    for (Item item : items) {
+      byte[] value = item.value();
+      if (value != null) {
+        bytes +=
+            item.type().isPaged() ? Patch.loggedBytesOf(value, item.key().length) : value.length;
+      }
+    }
+    return bytes <= Patch.MOST_LOGGED_BYTES;
   }
 
   boolean addsEntries(int partition, Item item) {

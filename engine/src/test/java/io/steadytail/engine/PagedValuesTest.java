@@ -15,6 +15,7 @@ import io.steadytail.engine.index.Root;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PagedValuesTest {
   private static final String KEY = "cell";
@@ -56,6 +59,25 @@ class PagedValuesTest {
       assertHoldsTheLastVersion();
       assertThat(entriesOfPages()).isEqualTo(pages().size() + 1);
     }
+  }
+
+  /** Each page repeats the key. A batch of 36,000 would need a file that no manifest can name. */
+  @ParameterizedTest
+  @CsvSource({"25000, ACCEPTED", "36000, BUSY"})
+  void noBatchOfEmptyPagesCostsTheStoreItsOtherKeys(int count, Store.Put verdict) {
+    putWhole(3);
+    byte[] longKey = new byte[Limits.MAX_KEY_BYTES];
+    var empty = all(Collections.nCopies(count, new byte[0]));
+    var patch = new Patch(Version.ABSENT, 0, count, 100, bytes("head"), empty, Patch.NO_NOTES);
+    var trimmed = new Item(longKey, next(), Item.NEVER, patch.encode(), ValueType.PAGED_SET);
+
+    Store.Put put = rig.store.put(0, trimmed, Work.FOREGROUND);
+    rig.sync();
+    rig.rest(2);
+    rig.powerCycle();
+
+    assertHoldsTheLastVersion();
+    assertThat(put).isEqualTo(verdict);
   }
 
   @Test

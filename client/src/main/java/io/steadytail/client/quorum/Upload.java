@@ -56,7 +56,7 @@ public final class Upload {
     this.deadlineNanos = deadlineNanos;
     this.outcome = outcome;
     name = context.newWriter();
-    whole = Paging.DEFAULT.wholePatchOf(type, value);
+    whole = Paging.DEFAULT.forKey(key).wholePatchOf(type, value);
     parts = whole.encodeInParts(Paging.DEFAULT.partBytes());
   }
 

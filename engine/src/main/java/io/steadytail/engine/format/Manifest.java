@@ -2,6 +2,7 @@ package io.steadytail.engine.format;
 
 import static io.steadytail.engine.format.MalformedException.require;
 
+import io.steadytail.core.Invariant;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Records;
 import io.steadytail.engine.io.Sectors;
@@ -86,6 +87,7 @@ public record Manifest(
     }
 
     void encode(ByteBuffer out) {
+      Invariant.check(sectors <= MAX_SEGMENT_BYTES / Sectors.BYTES, "a manifest can be read back");
       out.putInt(number).putInt(fileId).putLong(stamp);
       out.putInt(sectors).put((byte) (hot ? 1 : 0)).putInt(sealedAt);
     }

@@ -41,7 +41,19 @@ public record Paging(int pageBytes, int pagesInAStep) {
   /** Splits and merges stop short of this, so that a patch fits an entry. */
   private static final int MOST_PATCH_BYTES = PagedRows.MOST_CHANGED_BYTES + (256 << 10);
 
+  /** With the key. For the pages of 64 MiB, that makes 24 MiB. */
+  private static final int HEADER_BYTES_OF_USUAL_PAGES = 240;
+
   private static final byte HAS_MOVES = 1;
+
+  /**
+   * Each page repeats its key, so a long key gets larger pages, and fewer. Then all the pages that
+   * a collection has ever had fit one batch, though it has shrunk and they are empty.
+   */
+  public Paging forKey(byte[] key) {
+    int times = Math.ceilDiv(key.length + Patch.PAGE_HEADER_BYTES, HEADER_BYTES_OF_USUAL_PAGES);
+    return times == 1 ? this : new Paging(times * pageBytes, pagesInAStep);
+  }
 
   /** Whether a collection that is one array should go into pages. */
   public boolean isWorthPages(ValueType type, byte[] value) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.Limits;
 import io.steadytail.core.Patch;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
@@ -91,6 +92,17 @@ class PagedRowsTest {
       }
     }
     assertThat(mostPages).isGreaterThan(4);
+  }
+
+  @Test
+  void allThePagesThatACollectionHasEverHadFitOneBatch() {
+    for (int keyBytes = 0; keyBytes <= Limits.MAX_KEY_BYTES; keyBytes++) {
+      int pageBytes = Paging.DEFAULT.forKey(new byte[keyBytes]).pageBytes();
+      long pages = Math.ceilDiv((long) Limits.MAX_PAGED_BYTES, pageBytes);
+
+      assertThat(Limits.MAX_VALUE_BYTES + (pages + 2) * (keyBytes + Patch.PAGE_HEADER_BYTES))
+          .isLessThanOrEqualTo(Patch.MOST_LOGGED_BYTES);
+    }
   }
 
   /** Trimming leaves such a one. Replicas pack a value outside any guard, and would exit. */

@@ -33,7 +33,7 @@ final class Basis {
     item = base.item();
     eras = partition.state.eras();
     stamp = partition.stamp();
-    paging = partition.shard.settings().paging();
+    paging = partition.shard.settings().paging().forKey(item.key());
     found = base.content().inPagesIfWorth(paging);
     expired = found.expires() && item.expiresAtMillis() <= agreedMillis;
   }

@@ -84,7 +84,11 @@ public final class PageReader {
     if (view == View.ACCEPTED) {
       // A row takes at most twice the bytes of its words.
       long added = 2 * Commands.bytes(commands);
-      shard.settings().paging().addPagesToResize(count, layout.length(), added, numbers);
+      shard
+          .settings()
+          .paging()
+          .forKey(key)
+          .addPagesToResize(count, layout.length(), added, numbers);
     }
     needsTooMany = numbers.cardinality() > Paging.MOST_PAGES_READ;
     if (needsTooMany) {
