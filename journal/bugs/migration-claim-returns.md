@@ -13,3 +13,9 @@
 **Cost.** After a restore, an unfinished migration must start anew, with `--overwrite`.
 
 **Tests.** `ClaimIT.aRestoreDoesNotBringAFinishedMigrationBack` and `aFollowerOfAnotherRedisLeavesTheRunningOneAlone`. Both failed without the fix.
+
+## An export outlived a promotion
+
+The same tester froze a primary's region with its `export`, promoted the standby, and exported from there. After the cutover the old follower thawed, and undid 100 of 100 writes in Redis. It checks its claim in the old primary, and the new follower had replaced only the mirrored copy.
+
+Nothing in the new primary can end that follower. Closing its connections would not do, since it makes new ones. A mark in Redis would, but it would have to stay among the user's keys for ever, and survive their flushes. So a migration now refuses to start beside another cluster's claim of an export, until the operator has ended that follower and deleted the key. `ClaimIT.anExportOfAnotherClusterIsNotTakenOver` failed without that.

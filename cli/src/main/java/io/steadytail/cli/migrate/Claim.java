@@ -136,6 +136,13 @@ final class Claim implements Ownership {
           "an %s of '%s' with Redis at %s is under way; cut it over, or abandon it with DEL %s"
               .formatted(job.command, job.pattern, job.redis, NAME));
     }
+    // That follower checks its claim in the other cluster, so nothing here can end it.
+    if (job != null && !job.cluster.equals(own.job.cluster) && job.command.equals("export")) {
+      throw new CommandFailure(
+          ("an export from cluster %s may still write to Redis at %s; make sure that its follower"
+                  + " has ended for good, and then DEL %s")
+              .formatted(job.cluster, job.redis, NAME));
+    }
     return own.job.equals(job);
   }
 

@@ -170,6 +170,18 @@ class ClaimIT {
     first.check();
   }
 
+  /** As on a promoted standby. That follower asks the old primary whether it may still write. */
+  @Test
+  void anExportOfAnotherClusterIsNotTakenOver() {
+    var redis = CommandLine.populateCommand(new RedisOptions(), url);
+    new Claim(client, "export", new Scope("*"), redis).take(() -> {});
+    String own = new String(client.get(CLAIM), UTF_8);
+    client.put(CLAIM, own.replace("\"cluster\":\"", "\"cluster\":\"other").getBytes(UTF_8));
+
+    assertThatThrownBy(() -> new Claim(client, "export", new Scope("*"), redis).take(() -> {}))
+        .hasMessageContaining("may still write to Redis");
+  }
+
   /** A supervisor may restart the follower, which would resume over the applications' writes. */
   @Test
   void aRestoreDoesNotBringAFinishedMigrationBack() {
