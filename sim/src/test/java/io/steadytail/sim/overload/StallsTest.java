@@ -112,6 +112,15 @@ class StallsTest {
     KnownBug.expectFailure("failed reads", () -> assertThat(failed).as("failed reads").isZero());
   }
 
+  /** An open bug. See journal/planned-changes.md. */
+  @Test
+  void aRollingRestartOfNodesThatKeepStallingFailsNoRequest() throws Exception {
+    assertThat(failures(callsInARollingRestart(false))).as("without stalls").isZero();
+    long failed = failures(callsInARollingRestart(true));
+    KnownBug.expectFailure(
+        "failed requests", () -> assertThat(failed).as("failed requests").isZero());
+  }
+
   /** An open bug. See journal/bugs/stalled-client-refuses-its-puts.md. */
   @Test
   void aClientsOwnStallsGetNoPutRefusedThatHadTime() throws Exception {
@@ -149,6 +158,33 @@ class StallsTest {
     starved.offer(500, 4, () -> reads.add(starved.get(client, NOTHING)));
     starved.pass(2);
     return reads;
+  }
+
+  /** No stall lasts a seventh of the timeout. */
+  private static List<Operation> callsInARollingRestart(boolean stalls) {
+    StarvedCluster busy = new StarvedCluster(1);
+    SimClient client = busy.newClient();
+    List<SimNode> nodes = busy.cluster.members();
+    if (stalls) {
+      var fits = new Fits(busy.cluster.world(), 200);
+      nodes.forEach(node -> fits.begin(node::pause, node::resume));
+    }
+    List<Operation> calls = new ArrayList<>();
+    Runnable three =
+        () -> {
+          calls.add(busy.get(client, NOTHING));
+          calls.add(busy.put(client, NOTHING));
+          calls.add(busy.increment(client, NOTHING));
+        };
+    for (SimNode node : nodes) {
+      node.stop();
+      busy.offer(20, 14, three);
+      node.start();
+      busy.offer(20, 6, three);
+      busy.cluster.world().await(() -> nodes.stream().allMatch(SimNode::isWhole));
+    }
+    busy.pass(2);
+    return calls;
   }
 
   private static List<Operation> putsOfAFitfulClient(Duration timeout) {
