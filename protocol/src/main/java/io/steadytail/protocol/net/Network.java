@@ -1,6 +1,7 @@
 package io.steadytail.protocol.net;
 
 import io.steadytail.core.VersionRange;
+import java.util.Optional;
 import java.util.UUID;
 
 /** One loop's way to reach others. */
@@ -8,12 +9,25 @@ public interface Network {
   /** Starts connecting, and returns a link that is not up yet. */
   Link connect(Endpoint to, Receiver receiver);
 
+  /**
+   * The same for a coordinator's link to a shard that it seldom needs. Such links to one node share
+   * a socket, and may drop or reorder messages as a client's do.
+   */
+  default Link connectSparingly(Endpoint to, Receiver receiver) {
+    return connect(to, receiver);
+  }
+
   /** Names who hears from the links that others open to this loop's lane. */
   void listen(Receiver receiver);
 
   /** Whether any link that this loop dialled {@linkplain Link#isReceiving is receiving}. */
   default boolean isReceiving() {
     return false;
+  }
+
+  /** Why the last attempt at this address failed, if more is known than that nobody answered. */
+  default Optional<String> refusalAt(Endpoint address) {
+    return Optional.empty();
   }
 
   /** Says which node this loop is part of, before it listens. Links for another are refused. */
