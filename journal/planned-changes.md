@@ -76,6 +76,11 @@ It had 12 cores, shared them with a build and some tests for most of the time, a
 | 149 | Requests of 0.4.0's own clients. Most of those that were logged came from its forecast |
 
 No answer was wrong. The six come from a reservation that a seal stranded, but the record does not show whose it was.
-One way is known: a coordinator ends before it has released a third proposal, as that of a stopping node may. `norOneWhoseCoordinatorEndsJustAfterItsPutIsSaved` is expected to fail.
+[Several ways](bugs/proposal-overtaken-by-its-store.md) have since been traced and cured.
 
 A busy key's write may also wait for its client's earlier request, and each of the two for the round before its own. So it needs up to four rounds where a quiet key's needs one. `StallsTest.aBusyKeyIsServedWhereverAQuietOneIs` failed for that reason, and passes with [chains](chain-home.md).
+
+## What keeps it in sight
+
+`StallsTest.aRollingRestartOfNodesThatKeepStallingFailsNoRequest` is expected to fail. Its nodes stall for up to 200 ms at a time, and 486 requests with a timeout of 1.5 s failed. Without stalls, none does.
+Such stalls also fail requests when no node restarts, about half as many.

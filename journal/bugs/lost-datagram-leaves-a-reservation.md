@@ -1,5 +1,7 @@
 # A lost datagram left a reservation behind
 
+[A later fix](proposal-overtaken-by-its-store.md) replaced the wait for a store's reply.
+
 **Found by** a reviewer (a model) of [loosened tests](../loosened-tests.md), in the simulator. It was not shown on real processes.
 
 **How it showed.** A hedged put was saved, and its value to the third replica was lost on a link that stayed up. Another node then died, and the key's conditional writes were refused for as long as it was away.

@@ -43,4 +43,4 @@ A saved state falls back on [its filter](stranded-writes-hold-every-key.md) at a
 
 **Tests.** `LaterWriteScenariosTest.norOneWhoseCoordinatorIsClosedJustAfterItsPutIsSaved`, with a break. `ShardLinkTest` checks that a link's last message arrives.
 
-**What remains.** A coordinator that dies takes its word with it, and so does one that is closed while a link is down. Over 16 writes of one key at once are still merged.
+[A later fix](proposal-overtaken-by-its-store.md) ended that wait, and lists what remains.
