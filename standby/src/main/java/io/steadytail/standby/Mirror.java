@@ -34,8 +34,6 @@ public final class Mirror {
   private static final int MOVES_PER_INTERVAL = 20;
   private static final int INTERVALS_PER_SAVE = 10;
   private static final int INTERVALS_PER_LOOK = 30;
-  private static final String LOSS_AT_SOURCE =
-      "a loss was accepted at the source, so the standby may hold the last copies: promote it, or back it up and run 'steadytail standby resync'";
 
   /**
    * How a mirror is doing.
@@ -202,6 +200,7 @@ public final class Mirror {
 
     private final WriteGate gate;
     private final long losses;
+    private final SourceLosses sourceLosses;
     private final Coordinator writer;
     private final Writes writes;
     private final Sweeps sweeps;
@@ -221,6 +220,7 @@ public final class Mirror {
     Run(WriteGate gate, long losses, Checkpoint saved) {
       this.gate = gate;
       this.losses = losses;
+      sourceLosses = new SourceLosses(gate, saved);
       writer = standby.holderOf(gate);
       writes = new Writes(standby, writer);
       sweeps = new Sweeps(source, standby, writer, writes, Mirror.this::watch);
@@ -238,6 +238,7 @@ public final class Mirror {
 
     void start() {
       reader.holds.report(this::onReported);
+      watch(sourceLosses.learn(source));
       reader.start();
       repeat(INTERVALS_PER_SAVE, this::save);
       // Writes that get stuck make room too, though no step is applied.
@@ -257,7 +258,7 @@ public final class Mirror {
 
     @Override
     public boolean hasRoom() {
-      return backlog.hasRoom();
+      return sourceLosses.areKnown() && backlog.hasRoom();
     }
 
     @Override
@@ -267,8 +268,9 @@ public final class Mirror {
 
     @Override
     public void take(FeedStep step) {
-      if (step.lastLoss() > gate.sourcesLoss() || step.events().stream().anyMatch(Run::isLoss)) {
-        stop(new RefusedException(LOSS_AT_SOURCE));
+      String objection = sourceLosses.objectionTo(step);
+      if (objection != null) {
+        stop(new RefusedException(objection));
         return;
       }
       step.byPartition().forEach(this::apply);
@@ -296,7 +298,7 @@ public final class Mirror {
           .look()
           .thenAccept(
               now -> {
-                Roles.require(now.lastLoss() <= gate.sourcesLoss(), LOSS_AT_SOURCE);
+                sourceLosses.requireSame(now);
                 goOn.run();
               });
     }
@@ -316,10 +318,6 @@ public final class Mirror {
     @Override
     public void onEnd() {
       throw new IllegalStateException("a mirror's feed has no end");
-    }
-
-    private static boolean isLoss(FeedEvent event) {
-      return event instanceof FeedEvent.Relist relist && relist.cause() == FeedEvent.Cause.LOSS;
     }
 
     private void write(

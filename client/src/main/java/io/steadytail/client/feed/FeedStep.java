@@ -57,9 +57,9 @@ public final class FeedStep {
     return both;
   }
 
-  /** The mark of the last accepted loss in any of its partitions, or zero. */
-  public long lastLoss() {
-    return progress.values().stream().mapToLong(Progress::loss).max().orElse(0);
+  /** What one of its partitions' last accepted loss is known by, or zero. */
+  public long lossIn(int partition) {
+    return progress.getOrDefault(partition, Progress.NONE).loss();
   }
 
   /** About how much of the heap it keeps. */
