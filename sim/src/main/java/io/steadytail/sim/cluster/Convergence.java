@@ -68,9 +68,18 @@ final class Convergence {
    * other node has one.
    */
   Optional<String> whatIsNotSettled() {
+    return whatIsNotSettled(0);
+  }
+
+  /** The same for disks that were rebuilt while idle. A chain without an entry is never copied. */
+  Optional<String> whatIsNotRebuilt() {
+    return whatIsNotSettled(1);
+  }
+
+  private Optional<String> whatIsNotSettled(long leastPosition) {
     Optional<String> trouble = whatIsNotWhole();
     for (int p = 0; trouble.isEmpty() && p < cluster.map().placements().size(); p++) {
-      trouble = whatDiffers(p);
+      trouble = whatDiffers(p, leastPosition);
     }
     return trouble;
   }
@@ -127,7 +136,7 @@ final class Convergence {
     }
   }
 
-  private Optional<String> whatDiffers(int partition) {
+  private Optional<String> whatDiffers(int partition, long leastPosition) {
     List<Integer> holders = cluster.map().placements().get(partition).members();
     Map<String, List<String>> copies = new TreeMap<>();
     for (SimNode node : cluster.members()) {
@@ -138,8 +147,9 @@ final class Convergence {
         return Optional.of(node + " keeps pages that no key of partition " + partition + " has");
       }
       List<String> copy = new ArrayList<>();
-      SlotLogs.savedIn(node.storeOf(partition), partition)
-          .forEach((slot, mark) -> copy.add("slot " + slot + " " + mark.position()));
+      SlotLogs.savedIn(node.storeOf(partition), partition).entrySet().stream()
+          .filter(slot -> slot.getValue().position() >= leastPosition)
+          .forEach(slot -> copy.add("slot " + slot.getKey() + " " + slot.getValue().position()));
       if (!copy.isEmpty() && !holders.contains(node.id())) {
         return Optional.of(node + " keeps " + copy + " of a partition that has left");
       }

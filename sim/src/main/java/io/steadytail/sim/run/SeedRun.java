@@ -2,6 +2,7 @@ package io.steadytail.sim.run;
 
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.Coverage;
+import io.steadytail.sim.cluster.Restoration;
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.history.History;
 import io.steadytail.sim.history.Violation;
@@ -25,6 +26,8 @@ public record SeedRun(
     Coverage coverage,
     long digest,
     @Nullable Throwable failure) {
+
+  private static final int SEEDS_PER_RESTORATION = 11;
 
   public static SeedRun of(long seed, boolean membership) {
     return of(seed, membership, false);
@@ -104,6 +107,9 @@ public record SeedRun(
       workload.stop();
       chaos.end();
       cluster.finish(policy == Policy.ANY_THAT_SHOW);
+      if (seed % SEEDS_PER_RESTORATION == SEEDS_PER_RESTORATION - 1) {
+        Restoration.play(cluster, dice.random());
+      }
     } catch (RuntimeException | AssertionError thrown) {
       failure = thrown;
     }
