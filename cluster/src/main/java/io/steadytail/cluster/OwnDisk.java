@@ -98,7 +98,11 @@ final class OwnDisk {
       return;
     }
     if (wanted <= identity.latestDisk()) {
-      wanted = DiskNumber.after(identity.latestDisk(), site.loop().random());
+      long latest = identity.latestDisk();
+      if (site.spare().mayBeOld()) {
+        latest = Math.max(latest, DiskNumber.forgottenBy(site.loop().wallMillis()));
+      }
+      wanted = DiskNumber.after(latest, site.loop().random());
     }
     // Most nodes must have saved that the old disk is given up, before this one may grant (R13).
     long announcement = DiskNumber.announcing(wanted);

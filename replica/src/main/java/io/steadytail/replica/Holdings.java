@@ -128,7 +128,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
   }
 
   void acceptLoss(LossOrder order) {
-    long mark = AcceptedLoss.markOf(order.number());
+    long mark = AcceptedLoss.markOf(order.number(), map.header().lastLossToken());
     WriteGate own = gates().reduce(gateAtLoss.gate(), WriteGate::orLater);
     gateAtLoss = Watermarks.of(order.gate() == null ? own.afterLoss() : own.orLater(order.gate()));
     boolean namesSelf = order.nodes().contains(shard.self());

@@ -221,7 +221,7 @@ class PeerCodecFuzzTest {
                 true,
                 new AcceptedLoss(9, List.of(new Position(1, 4)))
                     .next(10, List.of(new Position(2, 5)))
-                    .namedAt(7),
+                    .namedAt(7, true),
                 new Acceptance(12, false, List.of(1, 2, 3), List.of(4))));
     return Stream.concat(exchanges, others);
   }

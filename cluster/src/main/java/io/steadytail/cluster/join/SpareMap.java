@@ -48,6 +48,11 @@ public final class SpareMap {
     file = SavedFile.withSmallReserve(shard, shardsDisk, FILE, byte[].class);
   }
 
+  /** Whether the folder is known to be a copy. */
+  public boolean mayBeOld() {
+    return mayBeOld;
+  }
+
   /** Hands over what the control folder says, less whatever this copy shows to be out of date. */
   void correct(Identity saved, Consumer<Identity> done) {
 

@@ -57,10 +57,13 @@ import tools.jackson.databind.util.StdConverter;
 public final class Json {
   private static final JsonMapper MAPPER = mapper(MapCodec::readDelta);
 
-  /** Release 0.5.0 sends neither, and the record's own module knows no JSON. */
+  /** Release 0.5.0 sends none of these, and the record's own module knows no JSON. */
   private interface LossSinceRelease05 {
     @JsonSetter(nulls = Nulls.AS_EMPTY)
     long name();
+
+    @JsonSetter(nulls = Nulls.AS_EMPTY)
+    boolean goesByName();
 
     @JsonSetter(nulls = Nulls.AS_EMPTY)
     List<AcceptedLoss.Trace> past();

@@ -61,16 +61,18 @@ class LossTest {
 
   @Test
   void aHigherMarkFromAnotherHistoryIsNotTheLastLoss() {
-    AcceptedLoss givenUp = FIRST.next(AcceptedLoss.markOf(3), List.of(new Position(1, 1)));
-    AcceptedLoss since = FIRST.next(AcceptedLoss.markOf(2), List.of(new Position(2, 1))).namedAt(5);
+    AcceptedLoss givenUp = FIRST.next(AcceptedLoss.markOf(3, 0), List.of(new Position(1, 1)));
+    AcceptedLoss since =
+        FIRST.next(AcceptedLoss.markOf(2, 0), List.of(new Position(2, 1))).namedAt(5, true);
 
-    Loss loss = lossOf(List.of(1, 2, 3), answer(4, givenUp.namedAt(1L << 41)), answer(3, since));
+    Loss loss =
+        lossOf(List.of(1, 2, 3), answer(4, givenUp.namedAt(1L << 41, true)), answer(3, since));
 
     assertThat(loss.earlier()).isEqualTo(Map.of(0, since));
   }
 
   private static AcceptedLoss loss(int number) {
-    return new AcceptedLoss(AcceptedLoss.markOf(number), List.of(new Position(-7, 9)));
+    return new AcceptedLoss(AcceptedLoss.markOf(number, 0), List.of(new Position(-7, 9)));
   }
 
   private static Control.Copies answer(int node, AcceptedLoss last) {

@@ -1,5 +1,6 @@
 package io.steadytail.protocol.map;
 
+import java.time.Instant;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,6 +17,12 @@ public final class DiskNumber {
   /** What the map lists for a new node, until its first disk gets a number. */
   public static final long AWAITED = 1;
 
+  private static final long FIRST_RESTORE_MILLIS =
+      Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+
+  /** It leaves room to count on. */
+  private static final int MOST_SECONDS = 3 << 29;
+
   private DiskNumber() {}
 
   /** Whether the node may have had another disk before this one. */
@@ -29,6 +36,16 @@ public final class DiskNumber {
     }
     long count = (Math.max(latest, FIRST) >> Integer.SIZE) + 1;
     return count << Integer.SIZE | Integer.toUnsignedLong(random.nextInt() | 1);
+  }
+
+  /**
+   * What a restored folder's number should be above. It has forgotten its node's later disks, and a
+   * map that lists one may yet come back and end it. The seconds outrun any count of those. A wrong
+   * clock costs no more than that end.
+   */
+  public static long forgottenBy(long wallMillis) {
+    long seconds = (wallMillis - FIRST_RESTORE_MILLIS) / 1000;
+    return (long) Math.clamp(seconds, 0, MOST_SECONDS) << Integer.SIZE;
   }
 
   /** What the map lists before it lists a replacement. It ends the old disk, and no disk has it. */

@@ -87,15 +87,12 @@ final class Salvage {
     AcceptedLoss known = partition.state.watermarks().loss();
     // If a peer has recorded this loss already, that record stands.
     if (mark > known.mark()) {
-      partition.inherit(new Watermarks(0, 0, named(known.next(mark, used))));
+      // A replica of 0.5.0 gives the feed the mark, and its votes must combine with ours.
+      boolean byName = partition.shard.peers().clusterVersion() >= ClusterVersion.RELEASE_0_6;
+      AcceptedLoss loss =
+          known.next(mark, used).namedAt(partition.shard.loop().wallMillis(), byName);
+      partition.inherit(new Watermarks(0, 0, loss));
     }
-  }
-
-  /** A replica of 0.5.0 would give the feed the mark, and its votes would not combine with ours. */
-  private AcceptedLoss named(AcceptedLoss loss) {
-    return partition.shard.peers().clusterVersion() >= ClusterVersion.RELEASE_0_6
-        ? loss.namedAt(partition.shard.loop().wallMillis())
-        : loss;
   }
 
   /** Only an operator may then go on without its copy, by accepting the loss again. */

@@ -21,10 +21,12 @@ import java.util.stream.Stream;
  *     every disk that knew of the last one may be gone
  * @param used how far each copy that was taken in had got. A node's id would not do, since the node
  *     may get back a disk that it did not have then
- * @param name its time and a digest, which no other history repeats. Zero below cluster version 5
+ * @param name its time and a digest, which no other history repeats. Zero from 0.5.0
+ * @param goesByName whether the feed gives that, as it does for losses since cluster version 5
  * @param past of the losses before it, the latest first
  */
-public record AcceptedLoss(long mark, List<Position> used, long name, List<Trace> past) {
+public record AcceptedLoss(
+    long mark, List<Position> used, long name, boolean goesByName, List<Trace> past) {
   public static final AcceptedLoss NONE = new AcceptedLoss(0, List.of());
 
   /**
@@ -35,15 +37,13 @@ public record AcceptedLoss(long mark, List<Position> used, long name, List<Trace
 
   private static final int MEMBERS = 3;
 
-  /** A copy from before these many seems to have parted, and so waits to hear who serves. */
-  private static final int MAX_PAST = 6 * MEMBERS;
-
   private static final int DIGEST_BITS_IN_A_NAME = 20;
 
   /** Members that record one loss at once give it different names, and must settle on one. */
   private static final Comparator<AcceptedLoss> WITHIN_A_HISTORY =
       Comparator.comparingLong(AcceptedLoss::mark)
           .thenComparingLong(AcceptedLoss::name)
+          .thenComparing(AcceptedLoss::goesByName)
           .thenComparingInt(loss -> loss.past.size());
 
   /** Only a guess between histories that have parted, since it goes by clocks. */
@@ -55,11 +55,16 @@ public record AcceptedLoss(long mark, List<Position> used, long name, List<Trace
   /** It must fit in a partition's state. A node that is left off only keeps its copy longer. */
   private static final int MAX_USED = 16;
 
+  /** The past gets the rest. A copy from before it seems to have parted, and asks who serves. */
+  private static final int MAX_USED_AND_PAST = MAX_USED + MEMBERS;
+
   /** Marks from before the map counted losses were times, in milliseconds. */
   private static final long ABOVE_TIMED_MARKS = 1L << 43;
 
   /** A replica goes above any mark that it knows, and must still stay below the next order's. */
   private static final long MARKS_PER_LOSS = 1 << 16;
+
+  private static final long MARKS_PER_UNCOUNTED_LOSS = 1 << 10;
 
   private static final int ABOVE_TIMED_ERAS = 1 << 28;
   private static final long ABOVE_TIMED_CEILINGS = 3L << 46;
@@ -76,7 +81,7 @@ public record AcceptedLoss(long mark, List<Position> used, long name, List<Trace
   private static final int MOST_LEAPS = 400;
 
   public AcceptedLoss(long mark, List<Position> used) {
-    this(mark, used, 0, List.of());
+    this(mark, used, 0, false, List.of());
   }
 
   /**
@@ -85,24 +90,29 @@ public record AcceptedLoss(long mark, List<Position> used, long name, List<Trace
    * @param copies the members' first
    */
   public AcceptedLoss next(long nextMark, List<Position> copies) {
+    List<Position> taken = copies.stream().limit(MAX_USED).toList();
     Set<Long> seen = new HashSet<>();
-    List<Trace> before = traces().filter(each -> seen.add(each.opening)).limit(MAX_PAST).toList();
-    return new AcceptedLoss(nextMark, copies.stream().limit(MAX_USED).toList(), 0, before);
+    List<Trace> before =
+        traces()
+            .filter(each -> seen.add(each.opening))
+            .limit(MAX_USED_AND_PAST - taken.size())
+            .toList();
+    return new AcceptedLoss(nextMark, taken, 0, false, before);
   }
 
-  public AcceptedLoss namedAt(long wallMillis) {
+  public AcceptedLoss namedAt(long wallMillis, boolean byName) {
     long time =
         Math.clamp(
             wallMillis,
             FeedMessage.LEAST_NAME_OF_A_LOSS >> DIGEST_BITS_IN_A_NAME,
             Long.MAX_VALUE >> (DIGEST_BITS_IN_A_NAME + 1));
     long low = digest() & ((1L << DIGEST_BITS_IN_A_NAME) - 1);
-    return new AcceptedLoss(mark, used, time << DIGEST_BITS_IN_A_NAME | low, past);
+    return new AcceptedLoss(mark, used, time << DIGEST_BITS_IN_A_NAME | low, byName, past);
   }
 
   /** What the feed's cursors and a standby's gate know it by (R15, R16). */
   public long nameOrMark() {
-    return name == 0 ? mark : name;
+    return goesByName ? name : mark;
   }
 
   /** Whether neither history holds the other's last loss. A bare mark can't tell. */
@@ -138,9 +148,13 @@ public record AcceptedLoss(long mark, List<Position> used, long name, List<Trace
         .map(each -> new Trace(mark, each.opening()));
   }
 
-  /** The least mark of a loss that the map counted as this one. */
-  public static long markOf(int number) {
-    return ABOVE_TIMED_MARKS + number * MARKS_PER_LOSS;
+  /**
+   * The least mark of a loss that the map counted as this one.
+   *
+   * @param token the order's random number, so that a loss without a name seldom repeats a mark
+   */
+  public static long markOf(int number, long token) {
+    return ABOVE_TIMED_MARKS + number * MARKS_PER_LOSS + Math.floorMod(token, MARKS_PER_LOSS / 2);
   }
 
   /**
@@ -148,7 +162,8 @@ public record AcceptedLoss(long mark, List<Position> used, long name, List<Trace
    * again, should the same copies be put back twice.
    */
   public long nextUncountedMark(long wallMillis) {
-    return Math.max(mark + 1, Math.min(wallMillis, ABOVE_TIMED_MARKS));
+    long above = mark + 1 + Math.floorMod(wallMillis, MARKS_PER_UNCOUNTED_LOSS);
+    return Math.max(above, Math.min(wallMillis, ABOVE_TIMED_MARKS));
   }
 
   /**

@@ -112,7 +112,11 @@ public final class Protos {
   }
 
   public static FieldsProto.AcceptedLoss write(AcceptedLoss loss) {
-    var out = FieldsProto.AcceptedLoss.newBuilder().setMark(loss.mark()).setName(loss.name());
+    var out =
+        FieldsProto.AcceptedLoss.newBuilder()
+            .setMark(loss.mark())
+            .setName(loss.name())
+            .setGoesByName(loss.goesByName());
     loss.used().forEach(position -> out.addUsed(write(position)));
     for (AcceptedLoss.Trace each : loss.past()) {
       out.addPastBuilder().setMark(each.mark()).setOpening(each.opening());
@@ -127,6 +131,7 @@ public final class Protos {
             ? List.of()
             : loss.getUsedList().stream().map(Protos::read).toList(),
         loss.getName(),
+        loss.getGoesByName(),
         loss.getPastCount() == 0
             ? List.of()
             : loss.getPastList().stream()

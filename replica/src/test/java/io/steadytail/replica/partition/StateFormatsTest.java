@@ -69,7 +69,7 @@ final class StateFormatsTest {
     for (int i = 1; i < 99; i++) {
       loss = loss.next(large, List.of(new Position(-i, large)));
     }
-    loss = loss.next(large, Collections.nCopies(99, far)).namedAt(large);
+    loss = loss.next(large, Collections.nCopies(99, far)).namedAt(large, true);
     state.inherit(new Watermarks(large, large, loss));
     for (int i = 10; i < 99; i++) {
       var hold = new Consumers.Hold("x".repeat(22) + i, 1 << 29, 1 << 29, large, large);

@@ -28,14 +28,15 @@ class AcceptedLossTest {
 
       assertThat(givenUp.hasPartedFrom(restored)).isTrue();
       assertThat(restored.hasPartedFrom(givenUp)).isTrue();
-      assertThat(restored.namedAt(0).nameOrMark()).isNotEqualTo(givenUp.namedAt(0).nameOrMark());
+      assertThat(restored.namedAt(0, true).nameOrMark())
+          .isNotEqualTo(givenUp.namedAt(0, true).nameOrMark());
     }
   }
 
   @Test
   void membersThatRecordOneLossAtOnceSettleOnOneName() {
-    AcceptedLoss one = after(FIRST, 20, 4, 5, 6).namedAt(1L << 40);
-    AcceptedLoss other = after(FIRST, 20, 6, 7, 8).namedAt(1L << 41);
+    AcceptedLoss one = after(FIRST, 20, 4, 5, 6).namedAt(1L << 40, true);
+    AcceptedLoss other = after(FIRST, 20, 6, 7, 8).namedAt(1L << 41, true);
 
     assertThat(one.hasPartedFrom(other)).isFalse();
     assertThat(one.orLater(other)).isEqualTo(other.orLater(one));
@@ -45,6 +46,7 @@ class AcceptedLossTest {
   @Test
   void aLossWithoutANameIsKnownByItsMarkAsInOlderCursors() {
     assertThat(FIRST.nameOrMark()).isEqualTo(FIRST.mark());
+    assertThat(FIRST.namedAt(1L << 40, false).nameOrMark()).isEqualTo(FIRST.mark());
   }
 
   private static AcceptedLoss after(AcceptedLoss known, long mark, long... openings) {

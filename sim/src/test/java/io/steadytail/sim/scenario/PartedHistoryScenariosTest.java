@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
 
 /**
  * The folders are copied on Monday. Tuesday's disks are given up, and the cluster goes on from the
@@ -95,7 +96,8 @@ class PartedHistoryScenariosTest extends Scene {
     assertEveryPairReads(KEY, ofWednesday);
   }
 
-  @Scenario
+  @BothWays
+  @RepeatedTest(10)
   void twoGoodDisksWinThoughEveryNodeHasRestarted() {
     liveThroughLosses(1);
     goOnByForce();
@@ -165,6 +167,27 @@ class PartedHistoryScenariosTest extends Scene {
 
     assertWednesdayStandsBeside(a);
     assertThat(placement().members()).containsExactlyInAnyOrder(a.id(), b.id(), c.id());
+  }
+
+  @Scenario
+  void aReturningMapEndsNoLiveNode() {
+    liveThroughLosses(1, this::replaceTheDiskOfBOften);
+    goOnByForce();
+    int starts = b.starts();
+
+    bringBack(a);
+    pass(30_000);
+
+    assertThat(b.starts()).as("B's starts").isEqualTo(starts);
+    assertWednesdayStandsBeside(a);
+  }
+
+  private void replaceTheDiskOfBOften() {
+    for (int i = 0; i < 3; i++) {
+      wipe(b);
+      awaitWhole(a, b, c);
+      pass(2000);
+    }
   }
 
   private void sealCOut() {

@@ -11,6 +11,7 @@ import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimConsumer;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.standby.Roles;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,12 +32,32 @@ class RestoredSourceScenariosTest extends StandbyScene {
   }
 
   @Scenario
+  void aMirrorStopsThoughLossesHaveNoNamesYet() {
+    foundInRounds();
+
+    aMirrorStopsAtALossThatRepeatsAMark();
+  }
+
+  @Scenario
   void aMirrorWithoutACursorStopsAtALowerMark() {
     Runnable putBack = copyEastAndHaveALoss();
     markAndMirror().kill();
     regions.start(east, west, Roles::resync).await();
 
     goOnByForce(putBack);
+
+    assertNoMirrorCopies();
+  }
+
+  @Scenario
+  void aMirrorWithoutACursorStopsAtALossThatSeemsEarlier() {
+    Runnable putBack = copyEastAndHaveALoss();
+    markAndMirror().kill();
+    regions.start(east, west, Roles::resync).await();
+
+    east.members().forEach(node -> node.setClockErrorMillis(-Duration.ofDays(1).toMillis()));
+    goOnByForce(putBack);
+    east.members().forEach(node -> node.setClockErrorMillis(0));
 
     assertNoMirrorCopies();
   }

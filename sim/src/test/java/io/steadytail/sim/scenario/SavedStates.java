@@ -48,7 +48,7 @@ final class SavedStates {
 
   /** As after so many purges that the eras are beyond the leap of the first loss. */
   static void outrunALeap(Scene scene, SimNode node) {
-    int era = AcceptedLoss.erasAfter(AcceptedLoss.markOf(2)).admission();
+    int era = AcceptedLoss.erasAfter(AcceptedLoss.markOf(2, 0)).admission();
     edit(
         scene,
         node,
