@@ -65,6 +65,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [The independent check of 0.4.0](independent-check-0.4.0.md)
 - [Fault tests, old formats and the archive of 0.4.0](release-check.md)
 - [Checking 0.5.0 before its release](checks-of-0.5.0.md)
+- What 0.6.0 newly promises, as testers (models) listed it: [the core](promises-of-0.6.0/core.md), [clients](promises-of-0.6.0/clients.md) and [operators](promises-of-0.6.0/operators.md)
 - [Checking 0.6.0 before its release](checks-of-0.6.0.md)
 - [Seeds and breaks before 0.4.0](sweeps-of-0.4.0.md)
 - [What testers and quiet runs found in the speed work of 0.4.0](checks-of-the-speed-work.md)
@@ -526,3 +527,32 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A starting node refused writes for a standstill from before its port opened](bugs/standstill-before-the-port.md)
 - [A node took one word for which cluster it is in](bugs/wrong-cluster.md)
 - [A zone's restart gets about 1% of writes refused](bugs/zone-restart-refuses-writes.md)
+- [`node adopt` took stale files, since all store files of one length had one checksum](bugs/adopt-accepts-stale-files.md)
+- [A backup with most entries cut out was restored as whole](bugs/backup-misses-entries-that-were-cut-out.md)
+- [A bulk load held a short call past its timeout, and the client restarted](bugs/bulk-load-restarts-java-client.md)
+- [A closed client held up conditional writes for its whole timeout](bugs/closed-client-holds-conditional-writes.md)
+- [Conditional writes kept the values that they had read, and filled the heap](bugs/conditional-writes-keep-every-value-read.md)
+- [A delete's release could name another key](bugs/delete-keeps-the-callers-key.md)
+- [A node of a dropped authority went on receiving data and voting](bugs/dropped-authority-keeps-its-node.md)
+- [A disk that was given up set the live copies aside](bugs/given-up-disk-sets-the-live-ones-aside.md)
+- [A client that had ended its output was cut off after 30 s](bugs/half-closed-reader-is-cut-off.md)
+- [An indented PEM file was refused](bugs/indented-pem-file.md)
+- [Large collections get errors that no stated limit explains (open)](bugs/large-collections-get-false-errors.md)
+- [A migration's cutover succeeded though the sides differed](bugs/migration-calls-unequal-sides-equal.md)
+- [A restore brought a finished migration back, and a refused follower ended a running one](bugs/migration-claim-returns.md)
+- [The mirror left in the middle of a promotion, and both clusters took writes](bugs/mirror-exits-during-promote.md)
+- [A mirror without a cursor missed a loss whose mark was lower](bugs/mirror-misses-a-lower-loss-mark.md)
+- [A transaction applied in part when one of its commands passed a limit](bugs/one-key-transaction-halved-at-a-limit.md)
+- [In an overload, a sound transaction ended `EXECABORT`](bugs/overload-aborts-a-sound-transaction.md)
+- [A connection that pipelined scripts stopped answering for good](bugs/pipelined-scripts-hang-a-connection.md)
+- [A loss repeated an earlier one's mark, and the mirror overwrote the last copies](bugs/repeated-loss-mark-rolls-back-standby.md)
+- [A transaction on a large collection ended its node](bugs/replay-of-a-large-collection.md)
+- [A node gave up its folder's lock as it started](bugs/running-node-loses-its-folder-lock.md)
+- [Scans left links that used up a node's files](bugs/scans-use-up-every-place.md)
+- [`node adopt`, run twice, asked for `--force`](bugs/second-adopt-asks-for-force.md)
+- [`status` blamed a refused certificate on load](bugs/status-hides-a-refused-certificate.md)
+- [`changes` was stopped in mid-line, and the next run's first event was lost in that line](bugs/stopped-feed-glues-two-events.md)
+- [Connections that never signed in kept every client out](bugs/strangers-keep-every-place.md)
+- [One read of a collection that had shrunk ended three nodes](bugs/trimmed-collection-ends-nodes.md)
+- [A collection that had shrunk cost every node its whole shard](bugs/trimmed-collection-ruins-the-manifest.md)
+- [Two drains waited for each other](bugs/two-drains-wait-for-each-other.md)
