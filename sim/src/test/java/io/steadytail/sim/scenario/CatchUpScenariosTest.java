@@ -15,7 +15,8 @@ import java.util.List;
 class CatchUpScenariosTest extends Scene {
   @Scenario("model: wipe,one_peer")
   void anEmptyDiskWaitsForBothPeers() {
-    stopRepair();
+    // A needs its own repair to hear of it, if the others seal before their links to it are back.
+    stopRepair().from(b, c);
     String value = putMissing(c, KEY);
     Gate apart = separate(a, b);
     wipe(a);

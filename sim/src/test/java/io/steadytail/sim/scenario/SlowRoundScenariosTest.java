@@ -79,6 +79,7 @@ class SlowRoundScenariosTest extends RoundScene {
 
     assertThat(b.count(Event.ROUNDS) + c.count(Event.ROUNDS)).isZero();
     assertThat(failedRounds()).isZero();
+    slowDisks(1); // Nodes count such slow disks as sick in the end, so that fault must be lifted.
   }
 
   @BothWays
