@@ -556,3 +556,4 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [One read of a collection that had shrunk ended three nodes](bugs/trimmed-collection-ends-nodes.md)
 - [A collection that had shrunk cost every node its whole shard](bugs/trimmed-collection-ruins-the-manifest.md)
 - [Two drains waited for each other](bugs/two-drains-wait-for-each-other.md)
+- [A saved write left a reservation that held up its key](bugs/proposal-overtaken-by-its-store.md)
