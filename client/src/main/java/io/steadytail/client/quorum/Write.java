@@ -39,9 +39,6 @@ public final class Write extends Operation<Boolean> {
 
   private static final int USUAL_STEPS = 2;
 
-  /** Not none, since a lapse also ends the partition's earlier writes that are under way. */
-  private static final int LAST_BUDGET_MICROS = 1_000_000;
-
   private enum Phase {
     /** Two voters each reserve the key's next version. The write takes the higher. */
     PROPOSING,
@@ -264,9 +261,10 @@ public final class Write extends Operation<Boolean> {
   /** The replicas would otherwise await the value for as long as this write had left. */
   private void giveUpEarly(Seats seats, Version version) {
     long now = context.loop.nowNanos();
-    if (leftNanos(now) > 1000L * LAST_BUDGET_MICROS) {
+    int lastMicros = Request.Reserve.LAST_BUDGET_MICROS;
+    if (budgetMicros(now) > lastMicros) {
       for (Seat seat : seats.all) {
-        var reserve = new Request.Reserve(seat.peer.nextId(), key, version, LAST_BUDGET_MICROS);
+        var reserve = new Request.Reserve(seat.peer.nextId(), key, version, lastMicros);
         seat.peer.send(reserve, Kind.UNTIMED, null, now);
       }
     }

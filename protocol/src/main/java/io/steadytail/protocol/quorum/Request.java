@@ -97,7 +97,18 @@ public sealed interface Request extends Message {
    *
    * @param budgetMicros how long the coordinator will still wait
    */
-  record Reserve(long id, byte[] key, Version version, int budgetMicros) implements Request {}
+  record Reserve(long id, byte[] key, Version version, int budgetMicros) implements Request {
+    /**
+     * The budget of a write that has given up early, and awaits no answer. It is not zero, since a
+     * lapse also ends the partition's earlier writes that are under way.
+     */
+    public static final int LAST_BUDGET_MICROS = 1_000_000;
+
+    @Override
+    public boolean needsStream() {
+      return budgetMicros == LAST_BUDGET_MICROS;
+    }
+  }
 
   /**
    * "This write's value was never sent and never will be, or two replicas have it." Not answered.
