@@ -15,6 +15,6 @@ Neither was built.
 
 **Tests.** `ClonedClientScenariosTest`, with breaks in `sim/teeth/clones.txt`. With the fix, the tester's two JVMs counted 2 on every key.
 
-**Cost.** A write that changes its id leaves its first reservation to be overtaken or to lapse.
+**Cost.** A write that changes its id left its first reservation behind. It now [releases it](proposal-overtaken-by-its-store.md), once a reply on an old link shows that the process is no clone.
 
 **Limits.** A call that is under way at the snapshot may be applied by each clone. And by reasoning, clones that go on with a TLS session's datagrams use the same key until they connect again. So [the manual](../../docs/java-client.md) says to let calls end first, and to close a client with TLS.

@@ -3,6 +3,7 @@ package io.steadytail.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Limits;
+import io.steadytail.core.Version;
 import io.steadytail.core.VersionRange;
 import io.steadytail.linux.PacketVector;
 import io.steadytail.protocol.quorum.Request;
@@ -111,6 +112,8 @@ class ShardLinkTest {
   @Test
   void aMessageWhoseLossNobodyWouldNoticeGoesInNoDatagram() throws Exception {
     assertThat(new Request.Release(SMALL, 1).needsStream()).isTrue();
+    var last = new Request.Reserve(1, SMALL, Version.ABSENT, Request.Reserve.LAST_BUDGET_MICROS);
+    assertThat(last.needsStream()).isTrue();
     Caller caller = node.call(2).await("up");
     caller.echoByDatagram(SMALL);
     node.box.passes = _ -> false;

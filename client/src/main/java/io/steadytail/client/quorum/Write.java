@@ -6,6 +6,7 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
+import io.steadytail.client.tail.Peer;
 import io.steadytail.client.tally.Basis;
 import io.steadytail.client.tally.Permit;
 import io.steadytail.client.tally.Votes;
@@ -47,6 +48,9 @@ public final class Write extends Operation<Boolean> {
     STORING
   }
 
+  /** One that it asked under, and gave up since a clone of the process may have it too. */
+  private record FormerWriter(long writer, long drawnNanos, @Nullable FormerWriter earlier) {}
+
   private final byte[] key;
   private final byte @Nullable [] value;
   private final ValueType type;
@@ -73,6 +77,8 @@ public final class Write extends Operation<Boolean> {
   /** The coordinator's, when the writer was drawn. */
   private long salt;
 
+  private long drawnNanos;
+  private @Nullable FormerWriter formerWriters;
   private boolean hasHeard;
   private @Nullable Item item;
   private int era;
@@ -151,6 +157,7 @@ public final class Write extends Operation<Boolean> {
   @Override
   void record(Seats seats, Seat seat, Reply reply, long now) {
     hasHeard = true;
+    releaseFormerWriters(seats, seat.peer);
     if (item == null && reply instanceof Held held) {
       weighProposal(seats, seat, held, now);
     } else if (item != null && reply instanceof Reply.Reserved reserved) {
@@ -186,7 +193,9 @@ public final class Write extends Operation<Boolean> {
   @Override
   Request voteRequest(long id, boolean hedge, long now) {
     if (!hasHeard && salt != context.routes.salt()) {
-      // A clone of the process may have the old writer, so that one is not released either.
+      if (proposalsAsked > 1) { // This request is counted already.
+        formerWriters = new FormerWriter(writer, drawnNanos, formerWriters);
+      }
       drawWriter();
     }
     Want want = value == null ? Want.TO_DELETE : Want.TO_WRITE;
@@ -288,6 +297,15 @@ public final class Write extends Operation<Boolean> {
   private void drawWriter() {
     salt = context.routes.salt();
     writer = context.newWriter();
+    drawnNanos = context.loop.nowNanos();
+  }
+
+  /** A clone must connect again. So a reply on a link that is older than a writer rules one out. */
+  private void releaseFormerWriters(Seats seats, Peer answering) {
+    while (formerWriters != null && answering.hasBeenUpSince(formerWriters.drawnNanos())) {
+      releaseAt(seats, formerWriters.writer(), seat -> true);
+      formerWriters = formerWriters.earlier();
+    }
   }
 
   private boolean mayHaveReserved(Seats seats) {
@@ -301,11 +319,11 @@ public final class Write extends Operation<Boolean> {
    * can't if a seal has stranded it. All three hear, since a seal also copies it.
    */
   private void releaseAt(Seats seats) {
-    releaseAt(seats, seat -> true);
+    releaseAt(seats, writer, seat -> true);
   }
 
-  private void releaseAt(Seats seats, Predicate<Seat> isTold) {
-    var release = new Request.Release(key, writer);
+  private void releaseAt(Seats seats, long ofWriter, Predicate<Seat> isTold) {
+    var release = new Request.Release(key, ofWriter);
     for (Seat seat : seats.all) {
       if (isTold.test(seat)) {
         seat.peer.release(release);
@@ -319,7 +337,7 @@ public final class Write extends Operation<Boolean> {
    */
   private void releaseFurtherProposals(Seats seats, long now) {
     boolean isOverloaded = !seats.route.stores.admitAtOnce(now);
-    releaseAt(seats, seat -> !isOverloaded || acknowledgements.of(seat.index) == null);
+    releaseAt(seats, writer, seat -> !isOverloaded || acknowledgements.of(seat.index) == null);
   }
 
   private Phase phase() {

@@ -41,6 +41,7 @@ public final class Peer {
 
   private long probedNanos;
   private long pressedNanos;
+  private long upNanos;
   private boolean down;
   private @Nullable Peer bulk;
 
@@ -69,6 +70,7 @@ public final class Peer {
     report = new LatencyReport(now);
     probedNanos = now - patience.lostNanos();
     pressedNanos = now - PRESSED_NANOS;
+    upNanos = now;
     link = network.connect(endpoint, new Replies());
   }
 
@@ -82,6 +84,11 @@ public final class Peer {
 
   public boolean isUp() {
     return link.isUp();
+  }
+
+  /** Whether it has not connected again since then. */
+  public boolean hasBeenUpSince(long nanos) {
+    return link.isUp() && upNanos - nanos <= 0;
   }
 
   /** See {@link Link#isSending}. */
@@ -303,6 +310,7 @@ public final class Peer {
     @Override
     public void onUp(Link up) {
       down = false;
+      upNanos = loop.nowNanos();
       onConnected.run();
       releases.send(up);
     }

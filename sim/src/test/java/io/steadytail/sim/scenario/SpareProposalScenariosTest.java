@@ -12,7 +12,9 @@ import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -82,6 +84,34 @@ class SpareProposalScenariosTest extends Scene {
     Gate store = leaveAProposalOnC(writerThatNeverReleases());
     sealOutA();
     store.deliver();
+
+    saved(take());
+  }
+
+  /** A write that nobody has answered takes a new writer when any link comes up. */
+  @Scenario
+  void aWriteThatChangesItsWriterReleasesTheFirst() {
+    raiseTheProposalsOf(c);
+    SimClient writer = newClient();
+    stop(Reply.Held.class).from(c).to(writer);
+    Gate unheard = stop(Reply.Held.class).from(a, b).to(writer);
+    Set<Long> writers = new HashSet<>();
+    cluster
+        .network()
+        .addFilter(
+            (_, _, sent, _) -> {
+              if (sent instanceof Request.Read read && Gate.RESERVATIONS.test(read)) {
+                writers.add(read.writer());
+              }
+              return true;
+            });
+    Operation put = startPut(writer, KEY);
+    pass(40);
+    cluster.network().reset(writer.toString(), a.toString());
+    await(() -> writers.size() == 2);
+    unheard.lift();
+    saved(put);
+    sealOutA();
 
     saved(take());
   }
