@@ -153,9 +153,7 @@ final class Intake {
   }
 
   private boolean needsNoRoom(Call call) {
-    return !call.needsReplicas()
-        && call.heldBytes() <= Admission.UNCOUNTED_BYTES
-        && !wouldPileUp(call);
+    return !call.canPileUp() && call.heldBytes() <= Admission.UNCOUNTED_BYTES && !wouldPileUp(call);
   }
 
   /** Answers that all differ can't be packed away, and at the hard limit would close clients. */

@@ -132,7 +132,7 @@ class RandomPipelinesTest {
 
   /** One client, with a few kinds of command and a way of reading. */
   private final class Player {
-    private static final int KINDS = 19;
+    private static final int KINDS = 20;
 
     final SimPort.Client client = port.connect();
     boolean done;
@@ -213,6 +213,7 @@ class RandomPipelinesTest {
         case 15 -> client.send("ECHO", value());
         case 16 -> client.send(oneOf("DBSIZE", "PING", "NONSENSE"));
         case 17 -> client.send("SCAN", "0");
+        case 18 -> client.send("PUBLISH", "channel", value());
         default -> sendTransaction();
       }
     }

@@ -180,9 +180,14 @@ public abstract sealed class Call
     return keys.length == 0 ? null : keys[0];
   }
 
-  /** Whether it has work for the replicas. Only such a call waits for room. */
+  /** Whether it has work for the replicas. Only such a call counts as work. */
   public boolean needsReplicas() {
     return keys.length > 0;
+  }
+
+  /** Whether many like it can be under way at once, so that even a small one needs memory. */
+  public final boolean canPileUp() {
+    return needsReplicas() || !(isAnswered() || alone);
   }
 
   /** Whether it is no more than its reply. Any other call has had no effect until it starts. */
