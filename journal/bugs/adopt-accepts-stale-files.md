@@ -12,6 +12,7 @@ Logs and manifests are rewritten at a fixed length. The test had used a file of 
 
 **The other checks.** Only [a backup's](backup-misses-entries-that-were-cut-out.md) also took in its own values. A manifest's and the saved cache's cover payload without the sectors' CRCs. A sector's stamp ties it to its file and place.
 A control file, the disk's limits and a cursor have one CRC each. Pages and `import` use unrelated hashes.
+A stopped node's real logs, manifests, cache and Raft file were then changed in ten ways: a flipped bit, and sectors that were swapped, zeroed, removed or cut off. No read was wrong, with one of the two other nodes paused.
 
 **Tests.** In `FolderMoveTest`, `aCopyIsRefusedIfAStoresFileWasWrittenInPlaceSince` and `aHandOverByThePreviousReleaseIsCheckedByItsCrcs`.
 

@@ -1,5 +1,7 @@
 package io.steadytail.cli.data;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.client.feed.FeedEvent;
 import java.io.BufferedOutputStream;
@@ -8,8 +10,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 
-/** A new file of {@link JsonLines}, which only its owner can read. It is named once it is whole. */
+/**
+ * A file of {@link JsonLines}, which only its owner can read. It is named once it is whole. One
+ * that exists is never replaced, and will do only if it has the same lines, as after an interrupted
+ * run.
+ */
 final class ChangesFile implements AutoCloseable {
   private final Path file;
   private final Path folder;
@@ -21,8 +28,8 @@ final class ChangesFile implements AutoCloseable {
   ChangesFile(Path file) throws IOException {
     this.file = file;
     folder = file.toAbsolutePath().resolveSibling(".");
-    if (Files.exists(file)) {
-      throw new CommandFailure(file + " already exists: keep it, and name another file");
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw taken();
     } else if (!Files.isDirectory(folder)) {
       throw new CommandFailure("the folder of " + file + " does not exist");
     }
@@ -45,7 +52,11 @@ final class ChangesFile implements AutoCloseable {
     try (var entries = FileChannel.open(folder)) {
       lines.flush();
       out.getFD().sync();
-      Files.move(draft, file);
+      if (Files.notExists(file)) {
+        Files.move(draft, file);
+      } else if (sumOfLines(file) != sumOfLines(draft)) {
+        throw taken();
+      }
       entries.force(true);
     } catch (IOException failure) {
       throw unwritable(failure);
@@ -57,6 +68,20 @@ final class ChangesFile implements AutoCloseable {
   public void close() throws IOException {
     out.close();
     Files.deleteIfExists(draft);
+  }
+
+  /** Partitions come in no fixed order. */
+  private static long sumOfLines(Path file) throws IOException {
+    try (var all = Files.lines(file, ISO_8859_1)) {
+      return all.map(line -> UUID.nameUUIDFromBytes(line.getBytes(ISO_8859_1)))
+          .mapToLong(UUID::getLeastSignificantBits)
+          .sum();
+    }
+  }
+
+  private CommandFailure taken() {
+    return new CommandFailure(
+        file + " already exists, with other contents: keep it, and name another file");
   }
 
   private CommandFailure unwritable(IOException cause) {
