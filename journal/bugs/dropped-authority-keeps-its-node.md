@@ -18,4 +18,4 @@ A client looks at its file every second, and again after it has fetched a passwo
 
 **Cost.** A change of authority now redials clients' links too. A Java client reads one small file a second. A cluster whose certificates expire stops at that moment, where it used to stop link by link.
 
-**Test.** `DroppedAuthorityTest`. All four cases fail without the fix.
+**Tests.** `DroppedAuthorityTest`, whose four cases of a drop failed without the fix, and `KnownNodesTest` for expiry.

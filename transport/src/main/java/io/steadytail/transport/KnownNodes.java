@@ -2,6 +2,7 @@ package io.steadytail.transport;
 
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,10 +16,12 @@ import java.util.function.Supplier;
  */
 final class KnownNodes {
   private final Supplier<TlsContexts> latest;
+  private final InstantSource clock;
   private final Map<List<X509Certificate>, Verdict> verdicts = new ConcurrentHashMap<>();
 
-  KnownNodes(Supplier<TlsContexts> latest) {
+  KnownNodes(Supplier<TlsContexts> latest, InstantSource clock) {
     this.latest = latest;
+    this.clock = clock;
   }
 
   /** Once false, it stays so. */
@@ -43,7 +46,7 @@ final class KnownNodes {
     }
 
     synchronized boolean review() {
-      Instant now = Instant.now();
+      Instant now = clock.instant();
       TlsContexts contexts = latest.get();
       if (trusted && (now.isAfter(nextExpiry) || !contexts.authorities().equals(judgedBy))) {
         judgedBy = contexts.authorities();
@@ -53,7 +56,7 @@ final class KnownNodes {
                 .filter(expiry -> !now.isAfter(expiry))
                 .min(Instant::compareTo)
                 .orElse(Instant.MAX);
-        trusted = contexts.trustsNode(shown);
+        trusted = contexts.trustsNode(shown, now);
       }
       return trusted;
     }

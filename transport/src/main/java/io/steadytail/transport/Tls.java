@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -59,7 +60,7 @@ public final class Tls {
     } catch (IOException cause) {
       throw new IllegalArgumentException("can't set up TLS: " + cause.getMessage(), cause);
     }
-    nodes = new KnownNodes(contexts::get);
+    nodes = new KnownNodes(contexts::get, InstantSource.system());
   }
 
   /**

@@ -3,6 +3,7 @@ package io.steadytail.transport;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -18,14 +19,18 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Date;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -99,15 +104,14 @@ record TlsContexts(
   }
 
   /** A node's certificate is for both client and server use, so either check would do. */
-  boolean trustsNode(List<X509Certificate> shown) {
+  boolean trustsNode(List<X509Certificate> shown, Instant now) {
     try {
-      var store = KeyStore.getInstance(KeyStore.getDefaultType());
-      store.load(null, null);
-      for (int i = 0; i < authorities.size(); i++) {
-        store.setCertificateEntry("" + i, authorities.get(i));
-      }
-      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(store);
+      var anchors = authorities.stream().map(each -> new TrustAnchor(each, null)).collect(toSet());
+      var rules = new PKIXBuilderParameters(anchors, null);
+      rules.setRevocationEnabled(false);
+      rules.setDate(Date.from(now));
+      var factory = TrustManagerFactory.getInstance("PKIX");
+      factory.init(new CertPathTrustManagerParameters(rules));
       ((X509TrustManager) factory.getTrustManagers()[0])
           .checkClientTrusted(
               shown.toArray(X509Certificate[]::new),
@@ -115,7 +119,7 @@ record TlsContexts(
       return true;
     } catch (CertificateException untrusted) {
       return false;
-    } catch (GeneralSecurityException | IOException cause) {
+    } catch (GeneralSecurityException cause) {
       throw new IllegalStateException("every JDK can check certificates", cause);
     }
   }
