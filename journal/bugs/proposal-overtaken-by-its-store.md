@@ -38,17 +38,18 @@ We then gave this build 0.5.0's coordinator, and switched the nodes' new rules o
 
 | Option | Why not |
 |---|---|
-| Always release at all three | Tried. 21 writes of a new client's deep pipeline failed (`CrowdTest`). While writes wait for room, only the replica that has not acknowledged is told |
+| Always release at all three | Tried. 21 writes of a new client's deep pipeline failed (`CrowdTest`), and two calls of a quiet crowd near capacity (`StalledNodesTest`). So a replica is spared if it has acknowledged, and its last proposal shows the key below the write's version. Its store then came later, and ended that |
 | A stopping node declines stores, so that 0.5.0's clients release | It does nothing for proposals from before the stop, or when the node that stops runs 0.5.0 |
 | Excuse such refusals in `RollingUpgradeIT` while all nodes run 0.5.0 | A record has no reason for each failure. And a key that 0.5.0 has left held up also refuses this build's clients, whose requests must count |
 
 **Tests.** `SpareProposalScenariosTest`, `LaterWriteScenariosTest.norOneWhoseCoordinatorEndsJustAfterItsPutIsSaved`, and the breaks `R1 spare`.
 
-**Cost.** Up to three small messages for each hedged write, where most sent none. Each proposal and store hashes its key once or twice more, and a shard has a table of 128 KiB. The time was not measured.
+**Cost.** Usually one small message for each hedged write, where most sent none. Each proposal and store hashes its key once or twice more, and a shard has a table of 128 KiB. The time was not measured.
 Until an upgrade is finished, a shard keeps up to 2 MiB of keys, and a stop can take one more exchange.
 
 ## What remains
 
 - The first node to be upgraded stops while all run 0.5.0. `RollingUpgradeIT` has two such stops. The simulated keys collided about 30 times as often as its own do.
+- `ChosenVersions` has 8,192 places, so it can forget a store while that write's request still waits. That matters only to a client of 0.5.0.
 - Over 16 writes of one key at once are merged, and a release can't end them. `manyRefusedPutsOfOneKeyHoldUpNoConditionalWrite` is expected to fail.
 - A write whose coordinator dies in the middle of it is in doubt. If a node goes away before it has lapsed, the key waits for that node, which may hold the value.

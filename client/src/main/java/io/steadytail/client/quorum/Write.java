@@ -7,6 +7,7 @@ import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tail.Peer;
+import io.steadytail.client.tail.Route;
 import io.steadytail.client.tally.Basis;
 import io.steadytail.client.tally.Permit;
 import io.steadytail.client.tally.Votes;
@@ -71,6 +72,11 @@ public final class Write extends Operation<Boolean> {
 
   /** It takes the higher of two, so any further one may be above its version. */
   private int proposalsAsked;
+
+  /** By voter, of the route on which it first asked. */
+  private final @Nullable Call[] lastProposals = new Call[3];
+
+  private @Nullable Route proposedOn;
 
   private long writer;
 
@@ -233,8 +239,15 @@ public final class Write extends Operation<Boolean> {
     }
     askedOthers |= asked != null && asked != seats;
     asked = seats;
-    proposalsAsked += item == null ? 1 : 0;
-    return super.askToVote(seats, seat, why, now);
+    if (item != null) {
+      return super.askToVote(seats, seat, why, now);
+    }
+    proposedOn = proposalsAsked++ == 0 ? seats.route : proposedOn;
+    boolean taken = super.askToVote(seats, seat, why, now);
+    if (taken) {
+      lastProposals[seat.index] = seat.last;
+    }
+    return taken;
   }
 
   @Override
@@ -331,13 +344,19 @@ public final class Write extends Operation<Boolean> {
     }
   }
 
-  /**
-   * At once, since this coordinator may not last. In an overload each message counts, and the two
-   * that have stored the value can tell by themselves.
-   */
-  private void releaseFurtherProposals(Seats seats, long now) {
-    boolean isOverloaded = !seats.route.stores.admitAtOnce(now);
-    releaseAt(seats, writer, seat -> !isOverloaded || acknowledgements.of(seat.index) == null);
+  /** At once, since this coordinator may not last. Near capacity, each message counts. */
+  private void releaseFurtherProposals(Seats seats, Version own) {
+    releaseAt(seats, writer, seat -> !hasEndedItsProposals(seat, own));
+  }
+
+  /** A store ends only those that were made before it was durable, as their replies show. */
+  private boolean hasEndedItsProposals(Seat seat, Version own) {
+    Call last = lastProposals[seat.index];
+    Version shown = last == null ? Version.ABSENT : last.versionShown();
+    return acknowledgements.of(seat.index) != null
+        && seat.route() == proposedOn
+        && shown != null
+        && !shown.isAtLeast(own);
   }
 
   private Phase phase() {
@@ -396,8 +415,8 @@ public final class Write extends Operation<Boolean> {
   private void acknowledge(Seats seats, Seat seat, Stamped vote, long now) {
     acknowledgements.put(seat.index, vote);
     if (acknowledgements.quorum() != 0) {
-      if (proposalsAsked > 2) {
-        releaseFurtherProposals(seats, now);
+      if (proposalsAsked > 2 && item != null) {
+        releaseFurtherProposals(seats, item.version());
       }
       succeed(existed);
     } else {

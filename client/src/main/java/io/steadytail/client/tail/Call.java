@@ -1,5 +1,6 @@
 package io.steadytail.client.tail;
 
+import io.steadytail.core.Version;
 import io.steadytail.protocol.quorum.Reply;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class Call {
   long heldUpNanos;
   int unwantedNotes;
   long tookNanos;
+  @Nullable Version versionShown;
   boolean open = true;
   boolean hedge;
   boolean store;
@@ -102,5 +104,10 @@ public final class Call {
     boolean resumes = open && caller == null;
     caller = resumes ? next : caller;
     return resumes;
+  }
+
+  /** The key's in its answer, even if the call was abandoned. Null until it is answered. */
+  public @Nullable Version versionShown() {
+    return versionShown;
   }
 }

@@ -4,6 +4,7 @@ import io.steadytail.client.Count;
 import io.steadytail.client.tail.Call.Caller;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.core.Loop;
+import io.steadytail.core.Version;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
@@ -237,6 +238,7 @@ public final class Peer {
       return;
     }
     call.tookNanos = now - call.sentNanos;
+    call.versionShown = reply instanceof Reply.Held held ? held.version() : Version.ABSENT;
     condition.answered(call, reply, now);
     losses.onAnswered(call, reply instanceof Reply.Stored);
     releases.onAnswered(call);

@@ -15,8 +15,7 @@ import java.util.List;
 class CatchUpScenariosTest extends Scene {
   @Scenario("model: wipe,one_peer")
   void anEmptyDiskWaitsForBothPeers() {
-    // A needs its own repair to hear of it, if the others seal before their links to it are back.
-    stopRepair().from(b, c);
+    Gate repair = stopRepair();
     String value = putMissing(c, KEY);
     Gate apart = separate(a, b);
     wipe(a);
@@ -24,6 +23,9 @@ class CatchUpScenariosTest extends Scene {
 
     assertRefused(tryRead(a, c, KEY));
     apart.lift();
+    awaitWhole(a);
+    assertThat(valueOn(a, KEY)).isEqualTo(value);
+    repair.from(b, c); // A and C may need A's repair to agree on a fence.
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
 

@@ -189,6 +189,7 @@ class StandbyScenariosTest extends StandbyScene {
   void aReplicaThatMissedTheClosingCannotSayThatAClusterIsEmpty() {
     SimNode reserver = west.withId(1);
     SimNode unaware = west.withId(3);
+    pass(100); // A put would release its first reservation if its client were still connecting.
     Gate reservations = new Gate(west, Gate.RESERVATIONS).to(west.withId(2), unaware);
     var put = inWest.put(KEY, 1);
     pass(500);
