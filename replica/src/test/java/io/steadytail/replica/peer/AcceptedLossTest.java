@@ -49,6 +49,20 @@ class AcceptedLossTest {
     assertThat(FIRST.namedAt(1L << 40, false).nameOrMark()).isEqualTo(FIRST.mark());
   }
 
+  @Test
+  void aLossThatTheMapCountsLaterLeapsFurtherWhateverTheTokens() {
+    long first = AcceptedLoss.markOf(1, -1);
+    long second = AcceptedLoss.markOf(2, 0);
+
+    assertThat(second).isGreaterThan(first);
+    assertThat(AcceptedLoss.leastBidAfter(second)).isGreaterThan(AcceptedLoss.leastBidAfter(first));
+  }
+
+  @Test
+  void aWatchTellsTwoLossesWithOneMarkApart() {
+    assertThat(after(FIRST, 20, 4, 5).digest()).isNotEqualTo(after(FIRST, 20, 6, 7).digest());
+  }
+
   private static AcceptedLoss after(AcceptedLoss known, long mark, long... openings) {
     return known.next(mark, Arrays.stream(openings).mapToObj(id -> new Position(id, 1)).toList());
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.client.feed.FeedEvent;
 import io.steadytail.client.feed.FeedOptions;
 import io.steadytail.protocol.feed.WriteGate.Role;
+import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.sim.cluster.Regions.Job;
@@ -14,6 +15,7 @@ import io.steadytail.standby.Roles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** East goes on from folders that have forgotten its last losses and roles (R15, R16). */
@@ -64,7 +66,11 @@ class RestoredSourceScenariosTest extends StandbyScene {
 
   @Scenario
   void aConsumerListsAgainAtALossThatRepeatsAMark() {
-    Runnable putBack = copyEastAndHaveALoss();
+    done(inEast.put(KEY, 1));
+    pass(500);
+    Runnable putBack = copy(east.members());
+    goOnWithTheFirstMark(putBack);
+    done(inEast.put(KEY, 2));
     east.history().excuseLoss(KEY);
     SimConsumer consumer = east.newConsumer(FeedOptions.all());
     consumer.start();
@@ -73,7 +79,7 @@ class RestoredSourceScenariosTest extends StandbyScene {
     consumer.crash();
     consumer.events().clear();
 
-    goOnByAcceptLoss(putBack);
+    goOnWithTheFirstMark(putBack);
     consumer.start();
     consumer.catchUp();
 
@@ -128,11 +134,23 @@ class RestoredSourceScenariosTest extends StandbyScene {
   }
 
   private void goOnByAcceptLoss(Runnable putBack) {
+    restartAsCopies(putBack);
+    east.operator().acceptLoss(east.members());
+    openEast();
+  }
+
+  /** An order that the map has not counted has no random token, so its mark is always the same. */
+  private void goOnWithTheFirstMark(Runnable putBack) {
+    restartAsCopies(putBack);
+    var order = new LossOrder(1, Set.of(1, 2, 3), Map.of(0, List.of(1, 2, 3)));
+    east.members().forEach(node -> node.tellReplicas(replicas -> replicas.acceptLoss(order)));
+    awaitEast();
+  }
+
+  private void restartAsCopies(Runnable putBack) {
     restart(putBack, SimNode::noteCopiedFiles);
     regions.world.await(
         () -> east.members().stream().allMatch(node -> isAt(node, Stage.WAITING_FOR_OPERATOR)));
-    east.operator().acceptLoss(east.members());
-    openEast();
   }
 
   private void restart(Runnable putBack, Consumer<SimNode> how) {

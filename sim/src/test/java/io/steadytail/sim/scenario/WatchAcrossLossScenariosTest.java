@@ -90,7 +90,7 @@ class WatchAcrossLossScenariosTest extends RoundScene {
     startTheHistoryAnew();
   }
 
-  /** The adoptions then have the same mark too. */
+  /** The adoptions may then have the same mark too. */
   @BothWays
   @RepeatedTest(10)
   void evenAfterALossThatTheMapCounted() {
