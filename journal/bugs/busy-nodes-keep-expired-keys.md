@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** `UpkeepDebtTest.busyNodesPurgeExpiredKeys`, which is expected to fail. Tasks take no simulated time, so it stands in for a busy loop with one that runs only every 5 ms. Its pages and eras are short. With a twentieth of the writes, the same loops purge in time.

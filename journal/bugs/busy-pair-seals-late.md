@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** `UpkeepDebtTest.survivorsSealInTimeAfterAFlood`, which is expected to fail. Its loops run only every 10 ms, as a stand-in for busy ones, and its pages are short. After a twentieth of the writes, the same loops seal in time.

@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** `UpkeepDebtTest.aRestartedNodeCatchesUpWithABusyPartition` and `survivorsSealABusyPartition`, which are expected to fail. Their pages have 4 entries, so that a light load is enough.

@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** None. `ScaleTest` counts a calm node's messages at 1,000 nodes, but nothing counts its CPU or its writes during moves.

@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** `FlappingDiskTest`, which is expected to fail. It shows one store going in and out of trouble, and not what `status` or `node drain` make of that.

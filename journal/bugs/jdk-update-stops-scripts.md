@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** None. It would need a server on a private copy of the JDK.

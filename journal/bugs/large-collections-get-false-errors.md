@@ -10,3 +10,7 @@
 | On a hash of over 1 MiB, `HGET` fails beside `TTL` in a transaction, and so do nine `HGET`s | One command that is not a query makes it a read of the whole value. More than eight make it a request on several keys |
 | A watched read of a collection of over 256 KB ends other clients' watches | `Change.decide` hands it to the home, which gives the key a new version |
 | A small write gets "over the limit on work" beside another client's huge one | The home reads one set of pages for its whole batch, and none if they are too many |
+
+**Tests.** `FalseLimitsTest` has one for each row, and two for the fourth. All are expected to fail. They send Redis commands to a simulated cluster.
+
+In that test, the `COPY` of a trimmed sorted set gets no answer from its home, and is refused only at its deadline. Why was not traced. It succeeds if the set once had 45,000 members, and not 60,000.

@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** `LargePacketScenariosTest`, which is expected to fail.

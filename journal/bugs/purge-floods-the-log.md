@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** `UpkeepDebtTest.aLargePurgeRefusesNoWrite`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** `StaleViewsTest.aClusterClientHearsThatANodeIsBack`, which is expected to fail. It plays a client that reloads only after an error or a close, and doesn't run redis-py.

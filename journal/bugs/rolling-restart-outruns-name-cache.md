@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** `StaleViewsTest.aClientWhoseNamesLagIsServedAfterARollingRestart`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** `SimilarStringsTest`, which is expected to fail. It shows the shared chain by the order of a table's keys, and measures no time.

@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** `StaleViewsTest.statusCountsNoPartitionThatIsServedAsUnavailable`, which is expected to fail. It keeps the command's questions from two of three nodes that serve, so it shows the miscount, and not why answers come late.

@@ -8,4 +8,4 @@
 
 No fix has been tried.
 
-**Test.** None.
+**Test.** None. Only a real clock shows it.
