@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * <p>It is thread-safe, and has a thread and connections of its own. Arrays are copied.
  */
 public final class PubSubClient implements AutoCloseable {
-  /** The loop ends every call by itself, unless an {@link Error} has ended the loop. */
+  /**
+   * Calls end sooner, unless an {@link Error} has ended the loop or a slow link holds up a
+   * subscription.
+   */
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final int MAX_QUEUED_BYTES = 64 << 20;
@@ -97,7 +100,8 @@ public final class PubSubClient implements AutoCloseable {
     }
     var topic = new Topic(Topic.Kind.CHANNEL, channel.clone());
     byte[] copy = payload.clone();
-    return call(channel.length + copy.length, outcome -> messenger.publish(topic, copy, outcome));
+    return call(
+        channel.length + copy.length, outcome -> messenger.publish(topic, copy, false, outcome));
   }
 
   /** Counts a channel's subscribers in the whole cluster, without those of patterns. */
@@ -177,7 +181,8 @@ public final class PubSubClient implements AutoCloseable {
             failure ->
                 CompletableFuture.failedFuture(
                     failure instanceof TimeoutException
-                        ? new UncertainException("the client's thread has stopped")
+                        ? new UncertainException(
+                            "the client's thread has stopped, or is far behind")
                         : failure));
   }
 

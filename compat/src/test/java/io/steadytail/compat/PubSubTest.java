@@ -8,8 +8,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.PubSubClient;
 import io.steadytail.client.RefusedException;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Receiver;
+import io.steadytail.protocol.proto.PubSubProto.Body;
+import io.steadytail.protocol.proto.PubSubProto.Interest;
+import io.steadytail.protocol.proto.PubSubProto.Interests;
+import io.steadytail.protocol.pubsub.Envelope;
+import io.steadytail.protocol.pubsub.Topic;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
+import io.steadytail.transport.Access;
+import io.steadytail.transport.ClusterId;
+import io.steadytail.transport.NettyLoop;
+import io.steadytail.transport.NettyNetwork;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
@@ -17,7 +28,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -294,6 +307,49 @@ class PubSubTest {
               })
           .isInstanceOf(IOException.class)
           .isNotInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
+  void processesThatNeverReadGetNobodysMessageRefused() throws Exception {
+    var confirmed = new CountDownLatch(9);
+    var thaw = new Semaphore(0);
+    try (var loop = new NettyLoop("frozen", Throwable::printStackTrace);
+        var writer = new RawConnection(cluster.port)) {
+      var network =
+          new NettyNetwork(loop, List.of(Envelope.CODEC), ClusterId.unknown(), Access.PLAIN);
+      var topic = new Topic(Topic.Kind.CHANNEL, bytes("frozen"));
+      var interest = Interest.newBuilder().setTopic(topic.toWire()).setSubscribers(1);
+      Body subscribe =
+          Body.newBuilder().setInterests(Interests.newBuilder().addEntries(interest)).build();
+      Receiver receiver =
+          (link, message) -> {
+            if (((Envelope) message).body().hasGreeting()) {
+              link.send(new Envelope(subscribe));
+            } else {
+              confirmed.countDown();
+            }
+          };
+      for (int i = 0; i < 9; i++) {
+        var broker = new Endpoint("127.0.0.1", cluster.port + i % 3, Endpoint.BROKER);
+        loop.execute(() -> network.connect(broker, receiver));
+      }
+      assertThat(confirmed.await(30, TimeUnit.SECONDS)).isTrue();
+      loop.execute(thaw::acquireUninterruptibly);
+      try {
+        String publish = framed("PUBLISH", "frozen", "x".repeat(100_000));
+        for (int sent = 0; sent < 250; sent++) {
+          assertThat(writer.call(publish)).startsWith(":");
+        }
+        for (int node = 0; node < 3; node++) {
+          try (var other = new RawConnection(cluster.port + node)) {
+            assertThat(other.call(framed("PUBLISH", "other", "x".repeat(600_000))))
+                .isEqualTo(":0\r\n");
+          }
+        }
+      } finally {
+        thaw.release();
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.LongHaul;
@@ -46,6 +47,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
 
   private boolean paused;
   private boolean closed;
+  private long lastOutputMark;
 
   private @Nullable UUID peerCluster;
   private boolean toldCluster;
@@ -101,6 +103,17 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
 
   final long unsentLargeBytes() {
     return largeOut.heldBytes();
+  }
+
+  /** One batch can take many seconds, so this looks within it, as Netty's idle handler does. */
+  public final boolean isPeerCatchingUp() {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    if (!paused || unsent == null) {
+      return false;
+    }
+    long earlier = lastOutputMark;
+    lastOutputMark = System.identityHashCode(unsent.current()) + unsent.currentProgress();
+    return lastOutputMark != earlier;
   }
 
   final boolean write(Message message) {

@@ -214,7 +214,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
       listener.standings().watch(channel, signIn::stands);
       toLane(hello, rights.get());
     } else {
-      refuse("the user name or the password is wrong");
+      refuse(Credentials.WRONG);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -144,6 +145,32 @@ class LimitsTest {
       received += length > large.body().length ? 1 : 0;
     }
     assertThat(answered).hasValue(2000);
+  }
+
+  @Test
+  void aClientThatIsNotListenedToIsCatchingUpOnlyWhileItReads() throws Exception {
+    var served = new CompletableFuture<Link>();
+    var large = new Note(0, new byte[4 << 20]);
+    rig.serve(
+        (link, _) -> {
+          served.complete(link);
+          link.send(large);
+        });
+    ByteBuf requests = Unpooled.buffer();
+    for (int i = 0; i < 200; i++) {
+      CODECS.writeFrame(new Note(i, new byte[0]), requests);
+    }
+    Socket socket = welcomed();
+    send(socket, requests);
+    Link link = served.get();
+    for (int round = 0; round < 3; round++) {
+      while (Rig.on(rig.nodeLoop, link::isPeerCatchingUp)) {
+        Thread.sleep(5);
+      }
+      while (!Rig.on(rig.nodeLoop, link::isPeerCatchingUp)) {
+        assertThat(socket.getInputStream().readNBytes(64 << 10)).hasSize(64 << 10);
+      }
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.proto.PubSubProto.Body;
+import io.steadytail.protocol.proto.PubSubProto.Greeting;
 import io.steadytail.protocol.proto.PubSubProto.Interest;
 import io.steadytail.protocol.proto.PubSubProto.Interests;
 import io.steadytail.protocol.proto.PubSubProto.Publication;
@@ -16,12 +17,16 @@ import io.steadytail.protocol.proto.PubSubProto.Result;
 import io.steadytail.protocol.pubsub.Broker;
 import io.steadytail.protocol.pubsub.Envelope;
 import io.steadytail.protocol.pubsub.Topic;
+import io.steadytail.transport.Credentials;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -29,15 +34,16 @@ import org.slf4j.LoggerFactory;
 
 /** The link to one broker, with its unanswered requests and the interests that it is to know. */
 final class BrokerLink implements Receiver {
-  /** Nobody waits longer for a broker to come up, or to confirm a subscription. */
-  static final long DIAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** Nobody waits longer for a broker to come up. */
+  private static final long DIAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final Logger LOG = LoggerFactory.getLogger(BrokerLink.class);
   private static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
-  private static final int INTERESTS_AT_ONCE = 256;
+  private static final int BATCH_BYTES = 64 << 10;
 
   private static final String NO_ROOM = "a node has reached its limit of subscriptions";
-  private static final String OVERRUN = "this process fell 16 MiB of messages behind a node";
+  static final String OVERRUN = "this process fell 16 MiB of messages behind a node";
+  private static final String FEWER_RIGHTS = "its user's rights have changed";
 
   interface Owner {
     /** Some link has come up or gone down. */
@@ -56,19 +62,49 @@ final class BrokerLink implements Receiver {
     DOWN
   }
 
-  private record Request(long deadlineNanos, Outcome<Result> outcome) {}
+  /** Hears one outcome, by its deadline unless it is patient. */
+  interface Asker extends Outcome<Result> {
+    /** Neither the link nor the broker holds the request now, which may be after its outcome. */
+    default void onGone() {}
+  }
+
+  private static final class Request {
+    final Body.Builder body;
+    final long deadlineNanos;
+    final Asker asker;
+    boolean hasOutcome;
+
+    Request(Body.Builder body, long deadlineNanos, Asker asker) {
+      this.body = body;
+      this.deadlineNanos = deadlineNanos;
+      this.asker = asker;
+    }
+
+    void fail(Failure failure, String reason) {
+      if (!hasOutcome) {
+        hasOutcome = true;
+        asker.failed(failure, reason);
+      }
+    }
+  }
 
   private record Waiter(long changes, Runnable done) {}
 
   final Endpoint to;
   private final Loop loop;
   private final Owner owner;
+  private final Network network;
   private final Link link;
-  private final Map<Long, Request> requests = new LinkedHashMap<>();
+
+  /** Those that wait for room on the link. */
+  private final SequencedSet<Request> unsent = new LinkedHashSet<>();
+
+  private final SequencedMap<Long, Request> requests = new LinkedHashMap<>();
   private final Map<Topic, Integer> interests = new HashMap<>();
   private final SequencedSet<Topic> untold = new LinkedHashSet<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private State state = State.DIALLING;
+  private List<String> rights = List.of();
 
   /** The number of its present connection. */
   private long connection;
@@ -90,6 +126,7 @@ final class BrokerLink implements Receiver {
 
   BrokerLink(Loop loop, Network network, Endpoint to, Owner owner) {
     this.loop = loop;
+    this.network = network;
     this.to = to;
     this.owner = owner;
     usedNanos = loop.nowNanos();
@@ -98,6 +135,11 @@ final class BrokerLink implements Receiver {
 
   State state() {
     return state;
+  }
+
+  /** What messages call the broker. If two share it, a subscriber only waits for both. */
+  int nameHash() {
+    return to.node().hashCode();
   }
 
   long connection() {
@@ -109,12 +151,44 @@ final class BrokerLink implements Receiver {
     return loop.nowNanos() - settledNanos >= 0;
   }
 
-  /** The link must be up. The request is never sent again. */
-  void ask(Body.Builder request, long deadlineNanos, Outcome<Result> outcome) {
-    if (send(request)) {
-      requests.put(lastId, new Request(deadlineNanos, outcome));
+  /**
+   * The link must be up. Requests leave in order, as it has room, and are never sent again. A
+   * patient message waits for room past its deadline.
+   */
+  void ask(Body.Builder body, long deadlineNanos, Asker asker) {
+    boolean isFirst = unsent.isEmpty();
+    unsent.add(new Request(body, deadlineNanos, asker));
+    if (isFirst) {
+      sendRequests();
+    }
+  }
+
+  private void sendRequests() {
+    while (!unsent.isEmpty() && send(unsent.getFirst().body)) {
+      requests.put(lastId, unsent.removeFirst());
+    }
+  }
+
+  /** Runs a task once all that the broker has sent so far is here, or the link is down. */
+  void whenDrained(Runnable done) {
+    if (state == State.UP) {
+      Body.Builder nothing = Body.newBuilder().setInterests(Interests.getDefaultInstance());
+      ask(nothing, loop.nowNanos(), new Echo(done));
     } else {
-      outcome.failed(Failure.REFUSED, "the link to " + to.node() + " is full or down");
+      done.run();
+    }
+  }
+
+  private record Echo(Runnable done) implements Asker {
+    @Override
+    public void succeeded(Result result) {}
+
+    @Override
+    public void failed(Failure failure, String reason) {}
+
+    @Override
+    public void onGone() {
+      done.run();
     }
   }
 
@@ -156,9 +230,15 @@ final class BrokerLink implements Receiver {
     if (state != State.UP || batchId != 0 || untold.isEmpty()) {
       return;
     }
-    List<Topic> topics = untold.stream().limit(INTERESTS_AT_ONCE).toList();
+    List<Topic> topics = new ArrayList<>();
     Interests.Builder batch = Interests.newBuilder();
-    for (Topic topic : topics) {
+    int bytes = 0;
+    for (Topic topic : untold) {
+      bytes += 16 + topic.name().length;
+      if (bytes > BATCH_BYTES) {
+        break;
+      }
+      topics.add(topic);
       int subscribers = interests.getOrDefault(topic, 0);
       batch.addEntries(Interest.newBuilder().setTopic(topic.toWire()).setSubscribers(subscribers));
     }
@@ -182,12 +262,20 @@ final class BrokerLink implements Receiver {
     }
   }
 
-  private void onGreeting(int unsettledMillis) {
-    settledNanos = loop.nowNanos() + TimeUnit.MILLISECONDS.toNanos(unsettledMillis);
+  private void onGreeting(Greeting greeting) {
+    if (!greeting.getRightsList().containsAll(rights)) {
+      dropAll(FEWER_RIGHTS); // The node ended the last connection for that, and not by a fault.
+    }
+    rights = greeting.getRightsList();
+    settledNanos = loop.nowNanos() + TimeUnit.MILLISECONDS.toNanos(greeting.getUnsettledMillis());
     state = State.UP;
     interests.keySet().forEach(this::markUntold);
     sendBatch();
     owner.onLinksChanged();
+  }
+
+  private void dropAll(String why) {
+    List.copyOf(interests.keySet()).forEach(topic -> owner.onDropped(topic, why));
   }
 
   private void onResult(long id, Result result) {
@@ -196,16 +284,19 @@ final class BrokerLink implements Receiver {
       confirmed += batchSize;
       result.getTopicsList().forEach(topic -> owner.onDropped(Topic.of(topic), NO_ROOM));
       releaseWaiters();
-      sendBatch();
-      return;
     }
     Request request = requests.remove(id);
-    if (request != null && result.getRefusal().isEmpty()) {
-      request.outcome.succeeded(result);
-    } else if (request != null) {
-      Failure failure = result.getForbidden() ? Failure.FORBIDDEN : Failure.REFUSED;
-      request.outcome.failed(failure, result.getRefusal());
+    if (request != null) {
+      if (!result.getRefusal().isEmpty()) {
+        Failure failure = result.getForbidden() ? Failure.FORBIDDEN : Failure.REFUSED;
+        request.fail(failure, result.getRefusal());
+      } else if (!request.hasOutcome) {
+        request.asker.succeeded(result);
+      }
+      request.asker.onGone();
     }
+    sendBatch();
+    sendRequests();
   }
 
   private void releaseWaiters() {
@@ -216,6 +307,9 @@ final class BrokerLink implements Receiver {
 
   @Override
   public void onDown(Link lost) {
+    if (network.refusalAt(to).filter(Credentials.WRONG::equals).isPresent()) {
+      dropAll(to.node() + " says that " + Credentials.WRONG);
+    }
     if (state == State.DOWN) {
       return;
     }
@@ -228,30 +322,33 @@ final class BrokerLink implements Receiver {
     batchId = 0;
     confirmed = changes;
     releaseWaiters();
-    giveUpOn(List.copyOf(requests.keySet()), "the link to " + to.node() + " went down");
+    String reason = "the link to " + to.node() + " went down";
+    while (!requests.isEmpty()) {
+      giveUp(requests.pollFirstEntry().getValue(), Failure.UNCERTAIN, reason);
+    }
+    while (!unsent.isEmpty()) {
+      giveUp(unsent.removeFirst(), Failure.REFUSED, reason);
+    }
     owner.onLinksChanged();
   }
 
-  private void giveUpOn(List<Long> ids, String reason) {
-    for (Long id : ids) {
-      Request request = requests.remove(id);
-      if (request != null) {
-        request.outcome.failed(Failure.UNCERTAIN, reason);
-      }
-    }
+  private static void giveUp(Request request, Failure failure, String reason) {
+    request.fail(failure, reason);
+    request.asker.onGone();
   }
 
   void tick() {
     long now = loop.nowNanos();
-    if (!requests.isEmpty()) {
-      giveUpOn(
-          requests.entrySet().stream()
-              .filter(each -> now - each.getValue().deadlineNanos >= 0)
-              .map(Map.Entry::getKey)
-              .toList(),
-          to.node() + " did not answer in time");
+    for (Request request : overdue(requests.values(), now)) {
+      request.fail(Failure.UNCERTAIN, to.node() + " did not answer in time");
+    }
+    for (Request request : overdue(unsent, now)) {
+      if (!isPatient(request.body) && unsent.remove(request)) {
+        giveUp(request, Failure.REFUSED, "the link to " + to.node() + " is full");
+      }
     }
     sendBatch();
+    sendRequests();
     if (state == State.DIALLING && now - usedNanos > DIAL_NANOS) {
       onDown(link);
     } else if (state == State.UP
@@ -261,8 +358,22 @@ final class BrokerLink implements Receiver {
     }
   }
 
+  private static List<Request> overdue(Collection<Request> all, long now) {
+    return all.isEmpty()
+        ? List.of()
+        : all.stream().filter(each -> !each.hasOutcome && now - each.deadlineNanos >= 0).toList();
+  }
+
+  /** Whether nobody would hear of a request's refusal. */
+  static boolean isPatient(Body.Builder request) {
+    return request.hasInterests() || request.getPublish().getPatient();
+  }
+
   boolean isIdle() {
-    return interests.isEmpty() && requests.isEmpty() && loop.nowNanos() - usedNanos > IDLE_NANOS;
+    return interests.isEmpty()
+        && requests.isEmpty()
+        && unsent.isEmpty()
+        && loop.nowNanos() - usedNanos > IDLE_NANOS;
   }
 
   void close() {

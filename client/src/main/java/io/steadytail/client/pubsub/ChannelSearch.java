@@ -75,7 +75,7 @@ final class ChannelSearch {
     }
   }
 
-  private final class Part implements Outcome<Result> {
+  private final class Part implements BrokerLink.Asker {
     private final Endpoint broker;
 
     Part(Endpoint broker) {

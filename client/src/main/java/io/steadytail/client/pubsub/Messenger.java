@@ -38,6 +38,7 @@ public final class Messenger {
   private final long timeoutNanos;
   private final Map<Endpoint, BrokerLink> links = new LinkedHashMap<>();
   private final Subscribers subscribers;
+  private final Arrivals arrivals;
   private final List<ChannelSearch> searches = new ArrayList<>();
   private final BrokerLink.Owner news = new News();
   private @Nullable Homes homes;
@@ -55,7 +56,8 @@ public final class Messenger {
     this.loop = loop;
     this.network = network;
     this.timeoutNanos = timeoutNanos;
-    subscribers = new Subscribers(loop, this::linkTo);
+    subscribers = new Subscribers(this::linkTo);
+    arrivals = new Arrivals(links.values(), subscribers::deliver, subscribers::onLost);
   }
 
   public Loop loop() {
@@ -92,11 +94,17 @@ public final class Messenger {
     keepTicking();
   }
 
-  /** Tells how many subscriptions it was sent to. Nobody may change the payload afterwards. */
-  public void publish(Topic channel, byte[] payload, Outcome<Long> outcome) {
+  /**
+   * Tells how many subscriptions it was sent to. Nobody may change the payload afterwards.
+   *
+   * @param isPatient whether it waits for room rather than be refused, since nobody would send it
+   *     again. The caller must bound such messages.
+   */
+  public void publish(Topic channel, byte[] payload, boolean isPatient, Outcome<Long> outcome) {
     Publication.Builder publication =
         Publication.newBuilder()
             .setChannel(channel.toWire())
+            .setPatient(isPatient)
             .setPayload(UnsafeByteOperations.unsafeWrap(payload));
     ask(channel, Body.newBuilder().setPublish(publication), outcome);
   }
@@ -224,7 +232,7 @@ public final class Messenger {
 
     @Override
     public void onDelivery(Publication publication) {
-      subscribers.deliver(publication);
+      arrivals.add(publication);
     }
 
     @Override

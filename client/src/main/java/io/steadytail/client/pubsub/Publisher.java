@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +20,15 @@ import org.jspecify.annotations.Nullable;
  * Sends each partition's requests to one of its brokers, in order and once.
  *
  * <p>A partition's <i>route</i> keeps its connection for as long as it can. Each new connection is
- * a new <i>turn</i>, by which a subscriber knows a message that later ones have overtaken.
+ * a new <i>turn</i>, by which a subscriber knows a message that later ones have overtaken. A route
+ * leaves a running broker only once that has answered everything, and names it in later messages,
+ * so that subscribers can wait for what it has yet to pass on.
  */
 final class Publisher {
   private static final long MAX_HELD_BYTES = 64 << 20;
   private static final int REQUEST_BYTES = 256;
 
-  /** Before a route leaves a live broker, its last messages get so long to reach subscribers. */
-  private static final long DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MOST_FORMER_BROKERS = 3;
 
   private final Loop loop;
   private final Function<Endpoint, BrokerLink> links;
@@ -52,7 +52,8 @@ final class Publisher {
 
   void ask(int partition, Body.Builder body, long deadlineNanos, Outcome<Long> outcome) {
     int bytes = REQUEST_BYTES + (body.hasPublish() ? body.getPublish().getSerializedSize() : 0);
-    if (heldBytes + bytes > MAX_HELD_BYTES) {
+    // A patient message is bounded by its connection, whose reply waits for it.
+    if (heldBytes + bytes > MAX_HELD_BYTES && !BrokerLink.isPatient(body)) {
       outcome.failed(Failure.REFUSED, "64 MiB of messages are on their way already");
       return;
     }
@@ -67,7 +68,7 @@ final class Publisher {
   }
 
   void refuseAll(String reason) {
-    List.copyOf(blocked).forEach(route -> route.refuse(reason, true));
+    List.copyOf(blocked).forEach(route -> route.refuse(List.copyOf(route.waiting), reason));
   }
 
   private final class Route {
@@ -75,7 +76,7 @@ final class Publisher {
     final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
     List<Endpoint> brokers;
     int unanswered;
-    long answeredNanos;
+    private final ArrayDeque<Integer> formerBrokers = new ArrayDeque<>(0);
     private @Nullable BrokerLink link;
     private long connection;
     private long turn = -1;
@@ -90,14 +91,18 @@ final class Publisher {
       while (way != null && !waiting.isEmpty()) {
         Request request = waiting.remove();
         if (request.body.hasPublish()) {
-          request.body.getPublishBuilder().setRoute(firstRoute + partition).setTurn(turn);
+          request
+              .body
+              .getPublishBuilder()
+              .setRoute(firstRoute + partition)
+              .setTurn(turn)
+              .addAllFormerBrokers(formerBrokers);
         }
-        request.isSent = true;
         unanswered++;
         way.ask(request.body, request.deadlineNanos, request);
       }
       if (way == null) {
-        refuse("none of the channel's nodes can be reached", false);
+        refuseOverdue();
       }
       if (waiting.isEmpty()) {
         blocked.remove(this);
@@ -106,10 +111,24 @@ final class Publisher {
       }
     }
 
-    void refuse(String reason, boolean all) {
-      while (!waiting.isEmpty()
-          && (all || loop.nowNanos() - waiting.element().deadlineNanos >= 0)) {
-        waiting.remove().failed(Failure.REFUSED, reason);
+    private void refuseOverdue() {
+      // Deadlines rise along the queue. While the old broker is answering, nothing is out of reach.
+      boolean isMoving = link != null;
+      long now = loop.nowNanos();
+      refuse(
+          waiting.stream()
+              .takeWhile(each -> now - each.deadlineNanos >= 0)
+              .filter(each -> !(isMoving && BrokerLink.isPatient(each.body)))
+              .toList(),
+          "none of the channel's nodes can be reached");
+    }
+
+    void refuse(List<Request> requests, String reason) {
+      for (Request request : requests) {
+        if (waiting.remove(request)) {
+          heldBytes -= request.bytes;
+          request.failed(Failure.REFUSED, reason);
+        }
       }
     }
 
@@ -117,8 +136,12 @@ final class Publisher {
       if (link != null && link.connection() == connection) {
         if (brokers.contains(link.to)) {
           return link;
-        } else if (unanswered > 0 || loop.nowNanos() - answeredNanos < DRAIN_NANOS) {
+        } else if (unanswered > 0) {
           return null;
+        }
+        formerBrokers.add(link.nameHash());
+        if (formerBrokers.size() > MOST_FORMER_BROKERS) {
+          formerBrokers.remove();
         }
       }
       link = choose();
@@ -143,12 +166,11 @@ final class Publisher {
     }
   }
 
-  private final class Request implements Outcome<Result> {
+  private final class Request implements BrokerLink.Asker {
     final Body.Builder body;
     final long deadlineNanos;
-    boolean isSent;
     private final Route route;
-    private final int bytes;
+    final int bytes;
     private final Outcome<Long> outcome;
 
     Request(Route route, Body.Builder body, int bytes, long deadlineNanos, Outcome<Long> outcome) {
@@ -161,23 +183,19 @@ final class Publisher {
 
     @Override
     public void succeeded(Result result) {
-      end();
       outcome.succeeded(result.getCount());
     }
 
     @Override
     public void failed(Failure failure, String reason) {
-      end();
       boolean onlyAsked = failure == Failure.UNCERTAIN && !body.hasPublish();
       outcome.failed(onlyAsked ? Failure.REFUSED : failure, reason);
     }
 
-    private void end() {
+    @Override
+    public void onGone() {
       heldBytes -= bytes;
-      if (isSent) {
-        route.unanswered--;
-        route.answeredNanos = loop.nowNanos();
-      }
+      route.unanswered--;
     }
   }
 }

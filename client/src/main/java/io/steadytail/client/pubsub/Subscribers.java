@@ -2,7 +2,6 @@ package io.steadytail.client.pubsub;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
-import io.steadytail.core.Loop;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.proto.PubSubProto.Publication;
 import io.steadytail.protocol.pubsub.Topic;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -26,17 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class Subscribers {
   private static final long MAX_TOPIC_BYTES = 64 << 20;
   private static final long MAX_UNREAD_BYTES = 128 << 20;
-  private static final int MOST_TURNS_KEPT = 100_000;
 
-  private final Loop loop;
   private final Function<Endpoint, BrokerLink> links;
   private final AtomicLong unreadBytes = new AtomicLong();
   private final Map<Inbox, Subscriber> subscribers = new LinkedHashMap<>();
   private final TopicTable<Interest> interests = new TopicTable<>();
   private final Map<Integer, Group> groups = new HashMap<>();
-
-  /** The latest turn of each route that has had more than one. The longest unheard is first. */
-  private final SequencedMap<Long, Long> turns = new LinkedHashMap<>();
 
   private @Nullable Homes homes;
   private long topicBytes;
@@ -62,8 +55,7 @@ final class Subscribers {
     List<BrokerLink> brokers = List.of();
   }
 
-  Subscribers(Loop loop, Function<Endpoint, BrokerLink> links) {
-    this.loop = loop;
+  Subscribers(Function<Endpoint, BrokerLink> links) {
     this.links = links;
   }
 
@@ -218,20 +210,12 @@ final class Subscribers {
     return interest == null ? 0 : interest.subscribers.size();
   }
 
-  /** A broker that is down or late is told when it is back, and publishers avoid it meanwhile. */
-  private void awaitAll(Set<BrokerLink> brokers, Runnable done) {
+  /** A broker that is down is told when it is back. One that is up is waited for, however slow. */
+  private static void awaitAll(Set<BrokerLink> brokers, Runnable done) {
     int[] left = {brokers.size() + 1};
-    Loop.Timer timer =
-        loop.schedule(
-            BrokerLink.DIAL_NANOS,
-            () -> {
-              left[0] = 0;
-              done.run();
-            });
     Runnable countOne =
         () -> {
           if (--left[0] == 0) {
-            timer.cancel();
             done.run();
           }
         };
@@ -240,9 +224,6 @@ final class Subscribers {
   }
 
   void deliver(Publication publication) {
-    if (isOvertaken(publication)) {
-      return;
-    }
     Topic channel = Topic.of(publication.getChannel());
     var parcel = new Inbox.Parcel(channel, publication.getPayload().toByteArray());
     Set<Inbox> overfull = new LinkedHashSet<>(0);
@@ -263,19 +244,10 @@ final class Subscribers {
     }
   }
 
-  /**
-   * A publisher's old broker may still pass on messages after its new one has passed later ones.
-   */
-  private boolean isOvertaken(Publication publication) {
-    long latest = turns.getOrDefault(publication.getRoute(), 0L);
-    if (publication.getTurn() < latest) {
-      return true;
-    } else if (publication.getTurn() > 0) {
-      turns.putLast(publication.getRoute(), publication.getTurn());
-      if (turns.size() > MOST_TURNS_KEPT) {
-        turns.pollFirstEntry();
-      }
-    }
-    return false;
+  /** Cuts off those who would miss a message. */
+  void onLost(Publication publication) {
+    interests
+        .hearing(Topic.of(publication.getChannel()))
+        .forEach(interest -> onDropped(interest.topic, BrokerLink.OVERRUN));
   }
 }

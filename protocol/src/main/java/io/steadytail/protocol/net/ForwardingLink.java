@@ -37,6 +37,11 @@ public interface ForwardingLink extends Link {
   }
 
   @Override
+  default boolean isPeerCatchingUp() {
+    return link().isPeerCatchingUp();
+  }
+
+  @Override
   default Rights rights() {
     return link().rights();
   }

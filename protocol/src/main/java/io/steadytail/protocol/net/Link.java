@@ -48,6 +48,14 @@ public interface Link {
     return false;
   }
 
+  /**
+   * Whether it reads nothing until its peer has caught up, and the peer has taken some bytes since
+   * the last call. Such a peer only seems silent.
+   */
+  default boolean isPeerCatchingUp() {
+    return false;
+  }
+
   Rights rights();
 
   /**

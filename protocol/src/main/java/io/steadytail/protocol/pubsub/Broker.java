@@ -8,11 +8,13 @@ import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.proto.PubSubProto.Body;
+import io.steadytail.protocol.proto.PubSubProto.Greeting;
 import io.steadytail.protocol.proto.PubSubProto.Interest;
 import io.steadytail.protocol.proto.PubSubProto.Publication;
 import io.steadytail.protocol.proto.PubSubProto.Result;
 import io.steadytail.protocol.proto.PubSubProto.Search;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,6 +33,8 @@ public final class Broker implements Receiver {
   public static final int MAX_LISTED_BYTES = 4 << 20;
   public static final String TOO_MANY_TO_LIST = "the channels' names are over the limit of 4 MiB";
 
+  private static final String TOO_BUSY = "a node has more messages than it can match to patterns";
+
   /** A process with interests speaks at least so often. */
   public static final long HEARTBEAT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -48,6 +52,7 @@ public final class Broker implements Receiver {
   private final long maxHeldBytes;
   private final Map<Link, Audience> audiences = new LinkedHashMap<>();
   private final TopicTable<Hearers> subscribers = new TopicTable<>();
+  private final Backlog backlog;
   private long heldBytes;
   private long published;
   private boolean ticking;
@@ -61,6 +66,9 @@ public final class Broker implements Receiver {
 
     /** Those that have lost a message, of which it has yet to be told. */
     final Set<Topic> overrun = new LinkedHashSet<>();
+
+    /** Answers that found the link full. A full link reads no requests, so they are few. */
+    final List<Envelope> unsent = new ArrayList<>(0);
 
     int silentTicks;
 
@@ -82,6 +90,7 @@ public final class Broker implements Receiver {
   public Broker(Loop loop, long maxHeldBytes) {
     this.loop = loop;
     this.maxHeldBytes = maxHeldBytes;
+    backlog = new Backlog(loop);
   }
 
   @Override
@@ -92,9 +101,14 @@ public final class Broker implements Receiver {
       loop.schedule(TICK_NANOS, this::tick);
     }
     noticePause();
-    audiences.put(link, new Audience(link));
+    var audience = new Audience(link);
+    audiences.put(link, audience);
     long millis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, settledNanos - loop.nowNanos()));
-    send(link, Body.newBuilder().setGreeting((int) millis).build());
+    Greeting.Builder greeting = Greeting.newBuilder().setUnsettledMillis((int) millis);
+    Arrays.stream(Rights.values())
+        .filter(link.rights()::include)
+        .forEach(right -> greeting.addRights(right.name()));
+    send(audience, Body.newBuilder().setGreeting(greeting));
   }
 
   @Override
@@ -112,10 +126,23 @@ public final class Broker implements Receiver {
       return;
     }
     from.silentTicks = 0;
+    if (request.hasPublish()) {
+      Publication publication = request.getPublish();
+      backlog.add(
+          publication,
+          subscribers.costOfHearing(publication.getChannel().getText().size()),
+          () -> serve(from, request),
+          () -> answer(from, request, Result.newBuilder().setRefusal(TOO_BUSY)));
+    } else {
+      serve(from, request);
+    }
+  }
+
+  private void serve(Audience from, Body request) {
     Result.Builder result = Result.newBuilder();
     try {
       switch (request.getKindCase()) {
-        case PUBLISH -> publish(link, request.getPublish(), result);
+        case PUBLISH -> publish(from.link, request.getPublish(), result);
         case INTERESTS ->
             request.getInterests().getEntriesList().forEach(it -> note(from, it, result));
         case COUNT -> result.setCount(count(Topic.of(request.getCount())));
@@ -125,7 +152,11 @@ public final class Broker implements Receiver {
     } catch (IllegalArgumentException unfit) {
       result.clear().setRefusal(String.valueOf(unfit.getMessage()));
     }
-    send(link, Body.newBuilder().setId(request.getId()).setResult(result).build());
+    answer(from, request, result);
+  }
+
+  private static void answer(Audience to, Body request, Result.Builder result) {
+    send(to, Body.newBuilder().setId(request.getId()).setResult(result));
   }
 
   private void publish(Link from, Publication publication, Result.Builder result) {
@@ -159,18 +190,19 @@ public final class Broker implements Receiver {
     result.setCount(count);
   }
 
-  /** A link that loses an answer must end, so that the other side stops waiting. */
-  private static void send(Link link, Body body) {
-    if (!link.send(new Envelope(body))) {
-      link.close();
-    }
+  private static void send(Audience to, Body.Builder body) {
+    to.unsent.add(new Envelope(body.build()));
+    sendWhatIsOwed(to);
   }
 
-  /** The process then cuts off those subscribers, as Redis does when it can't keep a message. */
-  private static void tellOverruns(Audience audience) {
-    audience.overrun.removeIf(
-        topic ->
-            audience.link.send(new Envelope(Body.newBuilder().setOverrun(topic.toWire()).build())));
+  /**
+   * A process that hears of an overrun cuts off those subscribers, as Redis does when it can't keep
+   * a message. Overruns go first, so that an answer vouches for all messages before it.
+   */
+  private static void sendWhatIsOwed(Audience to) {
+    to.overrun.removeIf(
+        topic -> to.link.send(new Envelope(Body.newBuilder().setOverrun(topic.toWire()).build())));
+    to.unsent.removeIf(to.link::send);
   }
 
   private void note(Audience from, Interest interest, Result.Builder result) {
@@ -232,8 +264,10 @@ public final class Broker implements Receiver {
     noticePause();
     tickedNanos = loop.nowNanos();
     for (Audience audience : List.copyOf(audiences.values())) {
-      tellOverruns(audience);
-      if (!audience.topics.isEmpty() && ++audience.silentTicks > MOST_SILENT_TICKS) {
+      sendWhatIsOwed(audience);
+      if (audience.link.isPeerCatchingUp()) {
+        audience.silentTicks = 0;
+      } else if (!audience.topics.isEmpty() && ++audience.silentTicks > MOST_SILENT_TICKS) {
         audience.link.close();
         onDown(audience.link);
       }

@@ -77,6 +77,11 @@ public final class TopicTable<V> {
     return found;
   }
 
+  /** At worst, about how many bytes {@link #hearing} looks at for a name of this length. */
+  long costOfHearing(int nameBytes) {
+    return patterns.size() * (16L + nameBytes);
+  }
+
   Set<Topic> topics() {
     return values.keySet();
   }

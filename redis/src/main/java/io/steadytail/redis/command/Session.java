@@ -231,7 +231,7 @@ public final class Session {
     if (post == null) {
       host.loop().execute(() -> reply.accept(Resp.error(NO_POST)));
     } else {
-      post.publish(message.channel(), message.payload(), reply);
+      post.publish(message, reply);
     }
   }
 

@@ -32,8 +32,11 @@ public final class Post {
     back = new Mailbox(messenger.loop(), loop);
   }
 
-  public void publish(Topic channel, byte[] payload, Consumer<Resp> reply) {
-    there.post(() -> messenger.publish(channel, payload, this.<Long>replying(Resp::of, reply)));
+  public void publish(Resp.Unsent.Message message, Consumer<Resp> reply) {
+    Outcome<Long> outcome = replying(Resp::of, reply);
+    there.post(
+        () ->
+            messenger.publish(message.channel(), message.payload(), message.isPatient(), outcome));
   }
 
   public void count(Topic topic, Consumer<Resp> reply) {

@@ -203,7 +203,14 @@ public sealed interface Resp {
    * @param reply null if it is to be the message's count
    */
   record Unsent(List<Message> messages, @Nullable Resp reply) implements Resp {
-    public record Message(Topic channel, byte[] payload) {
+    /**
+     * @param isPatient whether it must wait for room, since its sender would not hear of a refusal
+     */
+    public record Message(Topic channel, byte[] payload, boolean isPatient) {
+      public Message(Topic channel, byte[] payload) {
+        this(channel, payload, false);
+      }
+
       public int bytes() {
         return FRAMING_BYTES + channel.name().length + payload.length;
       }

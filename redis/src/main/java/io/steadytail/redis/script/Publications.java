@@ -48,6 +48,6 @@ public final class Publications {
 
   private static Message read(ByteBuf in) {
     Topic.Kind kind = in.readBoolean() ? Topic.Kind.SHARD_CHANNEL : Topic.Kind.CHANNEL;
-    return new Message(new Topic(kind, JobWire.readBytes(in)), JobWire.readBytes(in));
+    return new Message(new Topic(kind, JobWire.readBytes(in)), JobWire.readBytes(in), true);
   }
 }

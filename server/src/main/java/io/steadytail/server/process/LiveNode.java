@@ -63,6 +63,9 @@ public final class LiveNode {
       Authenticator authenticator,
       Consumer<Throwable> onFatal) {}
 
+  /** Nothing listens there. It is a lane so that the sockets that it dials are counted. */
+  private static final int MESSENGER_LANE = Integer.MIN_VALUE;
+
   private final Means means;
   private final ClusterId clusterId;
   private final Map<Integer, NettyNetwork> networks = new HashMap<>();
@@ -94,14 +97,21 @@ public final class LiveNode {
     }
   }
 
+  /** Each has its own loop, or the broker's queues to slow subscribers would take all buffers. */
   private Messenger startPubSub(String name) {
-    var loop = new NettyLoop(PubSubLoop.NAME, means.onFatal());
+    NettyNetwork serving = pubSubNetwork(Endpoint.BROKER, "broker", name);
+    serving.listen(new Broker(serving.loop()));
+    NettyNetwork dialling = pubSubNetwork(MESSENGER_LANE, PubSubLoop.NAME, name);
+    return PubSubLoop.start(dialling, lanes.getFirst().loop(), node.maps(0));
+  }
+
+  private NettyNetwork pubSubNetwork(int lane, String thread, String name) {
+    var loop = new NettyLoop(thread, means.onFatal());
     var access = new Access(means.tls(), null);
     var network = new NettyNetwork(loop, List.of(Envelope.CODEC), clusterId, access);
     network.answerTo(name);
-    network.listen(new Broker(loop));
-    networks.put(Endpoint.BROKER, network);
-    return PubSubLoop.start(network, lanes.getFirst().loop(), node.maps(0));
+    networks.put(lane, network);
+    return network;
   }
 
   public Node node() {

@@ -185,8 +185,7 @@ class PubSubTest {
   @Test
   void aSubscriberIsCutOffRatherThanMissAMessageThatFindsItsLinkFull() {
     boolean[] full = {false};
-    rig.kill(1);
-    rig.startWithLinksThatFill(1, () -> full[0]);
+    rig.restartWith(1, link -> new Rig.Filling(link, body -> full[0] && body.hasDelivery()));
     Inbox missing = listener.subscribe(channel("c"));
     Inbox other = listener.subscribe(channel("d"));
     full[0] = true;

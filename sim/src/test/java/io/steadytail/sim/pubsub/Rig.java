@@ -15,7 +15,9 @@ import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.ForwardingLink;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
+import io.steadytail.protocol.proto.PubSubProto.Body;
 import io.steadytail.protocol.pubsub.Broker;
 import io.steadytail.protocol.pubsub.Envelope;
 import io.steadytail.protocol.pubsub.Topic;
@@ -27,11 +29,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Brokers at the hosts n1, n2 and so on. Partition p is on the three that follow node p. */
@@ -75,38 +79,47 @@ final class Rig {
         .listen(new Broker(loop, roomBytes));
   }
 
-  /** While they are full, its links take no deliveries. */
-  void startWithLinksThatFill(int node, BooleanSupplier full) {
+  /** Starts a node anew, with a broker that sees each link through a wrapper. */
+  void restartWith(int node, UnaryOperator<Link> wrapper) {
+    kill(node);
     SimLoop loop = world.newLoop();
     var broker = new Broker(loop);
-    Map<Link, Link> filling = new HashMap<>();
+    Map<Link, Link> wrapped = new HashMap<>();
     Receiver receiver =
         new Receiver() {
           @Override
           public void onUp(Link link) {
-            filling.put(
-                link,
-                new ForwardingLink() {
-                  @Override
-                  public Link link() {
-                    return link;
-                  }
-
-                  @Override
-                  public boolean send(Message message) {
-                    return !(full.getAsBoolean() && ((Envelope) message).body().hasDelivery())
-                        && link.send(message);
-                  }
-                });
-            broker.onUp(filling.get(link));
+            broker.onUp(wrapped.computeIfAbsent(link, wrapper));
           }
 
           @Override
           public void onMessage(Link link, Message message) {
-            broker.onMessage(filling.get(link), message);
+            broker.onMessage(wrapped.get(link), message);
           }
         };
+    brokers.put(node, loop);
     network.attach(loop, new Endpoint("n" + node, 1, Endpoint.BROKER)).listen(receiver);
+  }
+
+  /** A link that has no room for some messages. */
+  record Filling(Link link, Predicate<Body> isTooMuch) implements ForwardingLink {
+    @Override
+    public boolean send(Message message) {
+      return !isTooMuch.test(((Envelope) message).body()) && link.send(message);
+    }
+  }
+
+  /** Holds back all that one host sends to another, until the result is run. */
+  Runnable holdBack(String from, String to) {
+    List<Runnable> held = new ArrayList<>();
+    SimNetwork.Filter filter =
+        (sender, receiver, _, release) ->
+            !(sender.host().equals(from) && receiver.host().equals(to) && held.add(release));
+    network.addFilter(filter);
+    return () -> {
+      network.removeFilter(filter);
+      held.forEach(Runnable::run);
+    };
   }
 
   void kill(int node) {
@@ -128,8 +141,29 @@ final class Rig {
     final SimLoop loop = world.newLoop();
     final Messenger messenger;
 
+    boolean linksAreFull;
+    Optional<String> refusal = Optional.empty();
+
     Party(String host) {
-      messenger = new Messenger(loop, network.attach(loop, host), 1_500_000_000L);
+      Network plain = network.attach(loop, host);
+      var own =
+          new Network() {
+            @Override
+            public Link connect(Endpoint to, Receiver receiver) {
+              return new Filling(plain.connect(to, receiver), _ -> linksAreFull);
+            }
+
+            @Override
+            public void listen(Receiver receiver) {
+              plain.listen(receiver);
+            }
+
+            @Override
+            public Optional<String> refusalAt(Endpoint address) {
+              return refusal;
+            }
+          };
+      messenger = new Messenger(loop, own, 1_500_000_000L);
       messenger.offer(map);
     }
 
@@ -152,7 +186,12 @@ final class Rig {
     }
 
     CompletableFuture<String> send(String name, String text) {
-      return this.<Long>call(told -> messenger.publish(channel(name), text.getBytes(UTF_8), told));
+      return send(name, text, false);
+    }
+
+    CompletableFuture<String> send(String name, String text, boolean isPatient) {
+      byte[] payload = text.getBytes(UTF_8);
+      return this.<Long>call(told -> messenger.publish(channel(name), payload, isPatient, told));
     }
 
     String publish(String name, String text) {
