@@ -112,6 +112,19 @@ class BusyPubSubTest {
   }
 
   @Test
+  void aRouteStaysUntilItsOldBrokerHasAnswered() {
+    Runnable release = rig.holdBack("publisher", "n1");
+    var _ = publisher.send("c", "old");
+    move();
+    var patient = publisher.send("c", "new", true);
+    rig.run(3000);
+    release.run();
+    assertThat(rig.await(patient)).isEqualTo("1");
+    rig.run(10);
+    assertThat(rig.read(inbox)).containsExactly("old", "new");
+  }
+
+  @Test
   void theDeathOfAFormerBrokerEndsTheWaitForIt() {
     Runnable _ = fallBehindAndMove();
     publisher.publish("c", "new");
@@ -134,12 +147,16 @@ class BusyPubSubTest {
   private Runnable fallBehindAndMove() {
     Runnable catchUp = rig.holdBack("n1", "listener");
     assertThat(publisher.publish("c", "old")).isEqualTo("1");
+    move();
+    return catchUp;
+  }
+
+  private void move() {
     Placement moved = rig.map.placements().getFirst().copying(1, 4).swapped().promoted();
     ClusterMap next = rig.map.withVersion(4).withPlacements(List.of(moved));
     publisher.messenger.offer(next);
     listener.messenger.offer(next);
     rig.run(1000);
-    return catchUp;
   }
 
   @Test
