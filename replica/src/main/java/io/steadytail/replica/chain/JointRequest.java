@@ -46,10 +46,10 @@ final class JointRequest {
     return new Id(pending.request().coordinator(), pending.request().number());
   }
 
-  /** For its answer, which may rest on a time that its draft had put ahead (S16). */
-  void holdUntilItsTime() {
+  /** For any copy's answer, which may rest on a time that this one's draft put ahead (S16). */
+  void holdUntilItsTime(Waiting copy) {
     if (timedBy != null) {
-      pending.waiting.holdUntil(timedBy.reachedNanos);
+      copy.holdUntil(timedBy.reachedNanos);
     }
   }
 

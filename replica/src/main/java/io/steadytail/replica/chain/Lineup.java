@@ -93,9 +93,10 @@ final class Lineup {
     }
     for (Receipt receipt : entry.receipts()) {
       var id = new JointRequest.Id(receipt.coordinator(), receipt.request());
-      for (JointRequest copy : List.copyOf(byId.getOrDefault(id, List.of()))) {
+      List<JointRequest> copies = List.copyOf(byId.getOrDefault(id, List.of()));
+      for (JointRequest copy : copies) {
         remove(copy);
-        copy.holdUntilItsTime();
+        copies.forEach(drafted -> drafted.holdUntilItsTime(copy.pending.waiting));
         home.spread.owe(copy.pending.waiting, entry.position(), receipt.answers());
       }
     }

@@ -67,7 +67,7 @@ public final class Waiting {
 
   /** Its answers rest on a time that comes only then (S16). */
   public void holdUntil(long nanos) {
-    heldUntilNanos = nanos;
+    heldUntilNanos = nanos - heldUntilNanos > 0 ? nanos : heldUntilNanos;
   }
 
   public void answer(KeptAnswers answers) {

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -24,8 +25,13 @@ class HeavyRoundScenariosTest extends RoundScene {
   @BothWays
   @RepeatedTest(4)
   void aRoundTakesNoMoreRequestsOnceItHasWorkedLong() {
-    Command tooMany = typed(Verb.HRANDFIELD, List.of("-200000"));
-    assertThat(roundsFor(20, nCopies(2, tooMany))).isGreaterThanOrEqualTo(5);
+    List<String> places =
+        IntStream.range(0, 3500).boxed().flatMap(i -> Stream.of("0", "0", "m" + i)).toList();
+    saved(client.change(KEY, List.of(typed(Verb.GEOADD, places)), PATIENT, NOTHING));
+    String search = "BYPOLYGON 256 -1 -1 1 -1 1 1 " + "-1 1 ".repeat(253) + "COUNT 1";
+    Command costly = typed(Verb.GEOSEARCH, List.of(search.split(" ", -1)));
+    assertThat(roundsFor(20, i -> typed(Verb.ZADD, List.of("1", "own-" + i)), costly))
+        .isGreaterThanOrEqualTo(5);
   }
 
   @BothWays
@@ -34,7 +40,8 @@ class HeavyRoundScenariosTest extends RoundScene {
     Command set = typed(Verb.HSET, List.of("long", "v".repeat(10_000)));
     saved(client.change(KEY, List.of(set), PATIENT, NOTHING));
     Command get = typed(Verb.HMGET, nCopies(110, "long"));
-    assertThat(roundsFor(20, List.of(get))).isGreaterThanOrEqualTo(5);
+    assertThat(roundsFor(20, i -> typed(Verb.HSET, List.of("field-" + i, "1")), get))
+        .isGreaterThanOrEqualTo(5);
   }
 
   @BothWays
@@ -94,13 +101,12 @@ class HeavyRoundScenariosTest extends RoundScene {
     return nCopies(100, typed(Verb.HSETNX, List.of("field", "v".repeat(100))));
   }
 
-  /** Each client sets a field of its own, and then looks. */
-  private int roundsFor(int clients, List<Command> looks) {
+  /** Each client makes a write of its own, and then looks. */
+  private int roundsFor(int clients, IntFunction<Command> write, Command look) {
     AtomicInteger proposals = count(PROPOSAL.or(DECIDED), a, b);
     List<Operation> calls =
         IntStream.range(0, clients)
-            .mapToObj(i -> typed(Verb.HSET, List.of("field-" + i, "1")))
-            .map(set -> Stream.concat(Stream.of(set), looks.stream()).toList())
+            .mapToObj(i -> List.of(write.apply(i), look))
             .map(commands -> newClient().change(KEY, commands, PATIENT, NOTHING))
             .toList();
     calls.forEach(this::saved);
