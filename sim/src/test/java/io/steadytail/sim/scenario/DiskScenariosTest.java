@@ -326,6 +326,8 @@ class DiskScenariosTest extends Scene {
     for (int i = 1; i < 30; i += 2) {
       assertThat(valueOn(a, "churn" + i)).isNull();
     }
+    // A node counts such a slow disk as sick in the end, so that fault must be lifted.
+    dataOf(a).latency(20_000, 400_000);
   }
 
   @Scenario("pitfall 21: a cache keyed on file ids that are used again")
