@@ -17,4 +17,6 @@ Each test failed without its fix.
 
 **What is left.** A follower that is restarted during a split never learns of a replica that Redis has stopped listing. A left-out key that the cluster gains and loses before any export has seen it is spared, so its old value stays in Redis.
 
+**A failed attempt.** At first an import replaced the names that were noted for its pattern. A second tester (a model) showed that an import of another database then emptied them. Now only an export removes a name.
+
 **What lost,** by reasoning. Asking silent servers at every look would stall the export for their timeout each second. Letting every delete in the feed override the spared names would trust the import's own tombstones, and erase the only copy.

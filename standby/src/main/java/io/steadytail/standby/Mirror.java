@@ -326,7 +326,7 @@ public final class Mirror {
         step.expectWrite();
         changes++;
         sweeps.onEvent(partition, key);
-        writes.add(key, put, step);
+        writes.add(key, ReservedKeys.mayBeCopied(key) ? put : null, step);
       }
     }
 

@@ -73,7 +73,7 @@ public final class Verification {
     Roles.require(!source.id().equals(standby.id()), "both sides are the same cluster");
     this.source = source;
     this.standby = standby;
-    isData = Checkpoint.isData(source.id(), standby.id());
+    isData = Checkpoint.isData(source.id(), standby.id()).and(ReservedKeys::mayBeCopied);
     try {
       sha = MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException impossible) {

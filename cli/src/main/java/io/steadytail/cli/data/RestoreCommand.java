@@ -9,6 +9,7 @@ import io.steadytail.cli.Subcommand;
 import io.steadytail.cli.data.BackupFile.Entry;
 import io.steadytail.client.Expiry;
 import io.steadytail.core.Item;
+import io.steadytail.standby.ReservedKeys;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -83,7 +84,7 @@ public final class RestoreCommand implements Subcommand {
               entry -> loader.put(entry.key(), entry.type(), entry.value(), () -> expiryOf(entry)));
       chain.forEachKey(
           entry -> {
-            if (ReservedKeys.mayBeRestored(entry.key())) {
+            if (ReservedKeys.mayBeCopied(entry.key())) {
               mixed.add(entry);
             }
           },

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.data.Clients;
 import io.steadytail.cli.data.Patience;
-import io.steadytail.cli.data.ReservedKeys;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Ownership;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.client.WrongValueException;
+import io.steadytail.standby.ReservedKeys;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
@@ -36,7 +36,7 @@ final class Claim implements Ownership {
 
   /**
    * @param command {@code import} or {@code export}
-   * @param cluster its id, since a standby has the key too
+   * @param cluster its id, since an older release's mirror or restore copies the key too
    */
   record Job(String command, String pattern, String redis, String cluster) {}
 
@@ -135,13 +135,6 @@ final class Claim implements Ownership {
       throw new CommandFailure(
           "an %s of '%s' with Redis at %s is under way; cut it over, or abandon it with DEL %s"
               .formatted(job.command, job.pattern, job.redis, NAME));
-    }
-    // That follower checks its claim in the other cluster, so nothing here can end it.
-    if (job != null && !job.cluster.equals(own.job.cluster) && job.command.equals("export")) {
-      throw new CommandFailure(
-          ("an export from cluster %s may still write to Redis at %s; make sure that its follower"
-                  + " has ended for good, and then DEL %s")
-              .formatted(job.cluster, job.redis, NAME));
     }
     return own.job.equals(job);
   }

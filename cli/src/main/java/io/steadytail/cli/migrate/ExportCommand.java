@@ -61,8 +61,9 @@ public final class ExportCommand implements Subcommand {
         var keys = new ClusterKeys(client);
         var feed = ClientSettings.of(cluster.seeds()).withSecurity(cluster.access());
         String clusterId = String.valueOf(Clients.mapOf(client).clusterId());
-        var fence =
-            new RedisFence(claim, new WrittenServers(client), clusterId, target.probingConfig());
+        var written = new WrittenServers(client, clusterId);
+        written.requireNoneOfAnotherCluster();
+        var fence = new RedisFence(claim, written, clusterId, target.probingConfig());
         var spared = new SparedKeys(client);
         follow(
             new LiveExport.Setting(feed, keys, scope, claim, fence, spared, allowEvictions),

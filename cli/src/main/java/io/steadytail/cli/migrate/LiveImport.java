@@ -163,7 +163,7 @@ final class LiveImport {
     }
     if (problems.isEmpty()) {
       stopFollowers();
-      spared.note(setting.scope(), leftOut);
+      spared.note(leftOut);
     }
     return problems;
   }

@@ -27,7 +27,7 @@ final class OnePass implements RedisSource.Sink {
       expected = redis.keyCount();
       redis.readAll(scope, allowed.evictions, this);
       loader.finish();
-      spared.note(scope, List.of(leftOut));
+      spared.note(List.of(leftOut));
       System.out.println("Imported " + progress.summary());
     } catch (CommandFailure failure) {
       problems.add(String.valueOf(failure.getMessage()));

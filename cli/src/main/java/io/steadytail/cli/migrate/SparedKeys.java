@@ -38,22 +38,15 @@ final class SparedKeys {
     patience = new Patience(client);
   }
 
-  /** For an import that has ended. It replaces what an earlier one noted of its scope. */
-  void note(Scope scope, List<LeftOut> parts) {
+  /** For an import that has ended. Earlier names stay, since they may be of another Redis. */
+  void note(List<LeftOut> parts) {
     Set<KeyName> left = new HashSet<>();
     parts.forEach(part -> left.addAll(part.mayComeToFit()));
     read();
-    Set<KeyName> all = new HashSet<>(names);
-    all.removeIf(name -> scope.test(name.bytes()));
-    all.addAll(left);
-    if (!parts.stream().allMatch(LeftOut::namesAllThatMayComeToFit)
-        || all.stream().mapToLong(name -> name.bytes().length + BYTES_PER_NAME).sum()
-            > MOST_BYTES) {
-      var _ = run(Sets.add(INCOMPLETE.bytes()));
-      return;
-    }
-    forget(names.stream().filter(name -> !all.contains(name)).toList());
-    batchesOf(left).forEach(batch -> run(Sets.add(batch)));
+    names.addAll(left);
+    long bytes = names.stream().mapToLong(name -> name.bytes().length + BYTES_PER_NAME).sum();
+    boolean fit = bytes <= MOST_BYTES && parts.stream().allMatch(LeftOut::namesAllThatMayComeToFit);
+    batchesOf(fit ? left : Set.of(INCOMPLETE)).forEach(batch -> run(Sets.add(batch)));
   }
 
   /** For an export, which may not run unless all the names are there. */

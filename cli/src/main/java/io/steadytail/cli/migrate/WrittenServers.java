@@ -2,6 +2,7 @@ package io.steadytail.cli.migrate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.data.Patience;
 import io.steadytail.client.Op;
 import io.steadytail.client.Sets;
@@ -31,11 +32,28 @@ final class WrittenServers {
     }
   }
 
-  private final String follower = UUID.randomUUID().toString();
+  /** Each follower's name begins with it, since a backup or a standby has the notes too. */
+  private final String cluster;
+
+  private final String follower;
   private final Patience patience;
 
-  WrittenServers(SteadytailClient client) {
+  WrittenServers(SteadytailClient client, String clusterId) {
+    cluster = clusterId + "/";
+    follower = cluster + UUID.randomUUID();
     patience = new Patience(client);
+  }
+
+  /** Such a follower checks its claim in the other cluster, so nothing here can end it. */
+  void requireNoneOfAnotherCluster() {
+    for (Note note : read()) {
+      if (!note.follower.startsWith(cluster)) {
+        throw new CommandFailure(
+            ("an export from the cluster that this one was copied from may still write to %s; make"
+                    + " sure that its follower has ended for good, and then DEL %s")
+                .formatted(note.server, NAME));
+      }
+    }
   }
 
   void add(HostAndPort server, String process) {

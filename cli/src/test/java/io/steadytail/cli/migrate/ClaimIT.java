@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
+import redis.clients.jedis.HostAndPort;
 
 /** A follower stands still at its worst moment, and another takes the migration over. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -62,6 +63,7 @@ class ClaimIT {
   @AfterEach
   void empty() {
     client.delete(CLAIM);
+    client.delete(WrittenServers.NAME.getBytes(UTF_8));
     client.delete(KEY);
     client.delete(SET.getBytes(UTF_8));
     client.close();
@@ -170,16 +172,13 @@ class ClaimIT {
     first.check();
   }
 
-  /** As on a promoted standby. That follower asks the old primary whether it may still write. */
+  /** As after a promotion or a restore. That follower asks its own cluster whether it may write. */
   @Test
-  void anExportOfAnotherClusterIsNotTakenOver() {
-    var redis = CommandLine.populateCommand(new RedisOptions(), url);
-    new Claim(client, "export", new Scope("*"), redis).take(() -> {});
-    String own = new String(client.get(CLAIM), UTF_8);
-    client.put(CLAIM, own.replace("\"cluster\":\"", "\"cluster\":\"other").getBytes(UTF_8));
+  void noExportStartsBesideOneOfTheClusterThatThisWasCopiedFrom() {
+    new WrittenServers(client, "another").add(HostAndPort.from(url), "process");
 
-    assertThatThrownBy(() -> new Claim(client, "export", new Scope("*"), redis).take(() -> {}))
-        .hasMessageContaining("may still write to Redis");
+    assertThat(cluster.run("export", "--follow", url).failed())
+        .contains("may still write to " + url, "DEL " + WrittenServers.NAME);
   }
 
   /** A supervisor may restart the follower, which would resume over the applications' writes. */

@@ -257,6 +257,7 @@ class MigrationIT {
       cutOver("import", "--allow-omissions");
       List.of("spared", "rewritten").forEach(key -> redis.hdel(key, "code")); // Now they fit.
 
+      cluster.run("import", "redis://" + url + "/1", "--overwrite").succeeded();
       copy.set("rewritten", "new");
       follow("export", url, "--overwrite").destroyForcibly().waitFor();
       copy.del("rewritten");

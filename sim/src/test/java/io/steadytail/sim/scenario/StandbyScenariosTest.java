@@ -31,6 +31,7 @@ import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.cluster.TermHolder;
 import io.steadytail.standby.Checkpoint;
+import io.steadytail.standby.ReservedKeys;
 import io.steadytail.standby.Roles;
 import io.steadytail.standby.Site;
 import io.steadytail.standby.Verification;
@@ -58,6 +59,18 @@ class StandbyScenariosTest extends StandbyScene {
     assertThat(mirror.refusal()).contains("is a primary");
     assertThat(done(inWest.get(KEY))).isEqualTo(2);
     done(inWest.putHash(KEY, 4));
+  }
+
+  @Scenario
+  void aStandbyNeverHoldsTheClaimOfAMigration() {
+    markAndMirror();
+
+    done(inEast.put(ReservedKeys.MIGRATION, 2));
+    regions.awaitCaughtUp(west);
+
+    assertThat(done(inWest.get(ReservedKeys.MIGRATION))).isEqualTo(Regions.ABSENT);
+    assertThat(regions.start(east, west, (from, to) -> new Verification(from, to).run()).await())
+        .isEqualTo(new Verification.Report(0, 0, 0, List.of(), true));
   }
 
   @Scenario

@@ -1,4 +1,4 @@
-package io.steadytail.cli.data;
+package io.steadytail.standby;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,8 +13,8 @@ public final class ReservedKeys {
 
   private ReservedKeys() {}
 
-  /** A finished migration must not come back, since it would overwrite all that followed it. */
-  static boolean mayBeRestored(byte[] key) {
+  /** Through a backup or a standby, a finished migration could return and undo later writes. */
+  public static boolean mayBeCopied(byte[] key) {
     return !Arrays.equals(key, MIGRATION_KEY);
   }
 }
