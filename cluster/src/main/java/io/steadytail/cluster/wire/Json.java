@@ -36,8 +36,6 @@ import io.steadytail.protocol.map.MapHeader;
 import io.steadytail.protocol.map.MemberTraits;
 import io.steadytail.protocol.net.Protobuf;
 import io.steadytail.protocol.proto.MapProto;
-import io.steadytail.replica.peer.AcceptedLoss;
-import java.util.List;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -57,18 +55,6 @@ import tools.jackson.databind.util.StdConverter;
 public final class Json {
   private static final JsonMapper MAPPER = mapper(MapCodec::readDelta);
 
-  /** Release 0.5.0 sends none of these, and the record's own module knows no JSON. */
-  private interface LossSinceRelease05 {
-    @JsonSetter(nulls = Nulls.AS_EMPTY)
-    long name();
-
-    @JsonSetter(nulls = Nulls.AS_EMPTY)
-    boolean goesByName();
-
-    @JsonSetter(nulls = Nulls.AS_EMPTY)
-    List<AcceptedLoss.Trace> past();
-  }
-
   private Json() {}
 
   private static JsonMapper mapper(Function<ByteBuf, MapDelta> readDelta) {
@@ -78,7 +64,6 @@ public final class Json {
         .changeDefaultPropertyInclusion(old -> old.withValueInclusion(JsonInclude.Include.NON_NULL))
         .addModule(maps(readDelta))
         .addModule(raft())
-        .addMixIn(AcceptedLoss.class, LossSinceRelease05.class)
         .build();
   }
 

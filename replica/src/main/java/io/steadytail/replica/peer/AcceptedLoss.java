@@ -1,5 +1,7 @@
 package io.steadytail.replica.peer;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Replication;
 import io.steadytail.protocol.feed.FeedMessage;
@@ -26,7 +28,11 @@ import java.util.stream.Stream;
  * @param past of the losses before it, the latest first
  */
 public record AcceptedLoss(
-    long mark, List<Position> used, long name, boolean goesByName, List<Trace> past) {
+    long mark,
+    List<Position> used,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long name,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean goesByName,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Trace> past) {
   public static final AcceptedLoss NONE = new AcceptedLoss(0, List.of());
 
   /**
