@@ -557,3 +557,25 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A collection that had shrunk cost every node its whole shard](bugs/trimmed-collection-ruins-the-manifest.md)
 - [Two drains waited for each other](bugs/two-drains-wait-for-each-other.md)
 - [A saved write left a reservation that held up its key](bugs/proposal-overtaken-by-its-store.md)
+- [Busy nodes stop purging, so expired keys fill the index (open)](bugs/busy-nodes-keep-expired-keys.md)
+- [After a flood of writes, the survivors seal late (open)](bugs/busy-pair-seals-late.md)
+- [A busy partition never seals, and a restarted node never catches up with it (open)](bugs/busy-partition-never-catches-up.md)
+- [Every node works for every move, and more in a larger cluster (open)](bugs/every-node-works-for-every-move.md)
+- [A disk that another program has filled counts as healthy, on and off (open)](bugs/full-disk-flaps.md)
+- [Full disks refuse every delete while an image is written (open)](bugs/full-disks-stop-deletes.md)
+- [`import` misses the zeros that a failed `BITFIELD` adds (open)](bugs/import-misses-a-failed-bitfield.md)
+- [`rejoin` could not be run again after an interruption, and `switch` then gave a false time](bugs/interrupted-standby-commands.md)
+- [After an update of the JDK, a node can't start Lua's process again (open)](bugs/jdk-update-stops-scripts.md)
+- [Many writes at once to large hashes are refused as busy (open)](bugs/many-large-hashes-are-refused.md)
+- [Subscribers missed messages while nothing failed](bugs/messages-lost-while-nothing-fails.md)
+- [A node whose link drops large packets counts as sound (open)](bugs/node-without-large-packets-counts-as-sound.md)
+- [A flood of small messages closed connections](bugs/publish-flood-closes-connections.md)
+- [A large purge fills the log's queue, and clients' writes are refused (open)](bugs/purge-floods-the-log.md)
+- [A transaction's repeat was answered before its time had come](bugs/repeat-of-a-transaction-answers-early.md)
+- [A restarted node never gets its redis-py clients back (open)](bugs/restarted-node-gets-no-cluster-clients.md)
+- [A rolling restart outruns a client's cache of names (open)](bugs/rolling-restart-outruns-name-cache.md)
+- [A script over many long, similar strings passes its limit (open)](bugs/similar-strings-time-a-script-out.md)
+- [One slow disk makes conditional writes end uncertain (open)](bugs/slow-disk-holds-its-rounds.md)
+- [`status` takes a late answer for an outage (open)](bugs/status-takes-silence-for-an-outage.md)
+- [A node takes under 200 TLS connections a second (open)](bugs/tls-handshakes-use-one-thread.md)
+- [A node that vanishes from service discovery raises no alert (open)](bugs/vanished-node-raises-no-alert.md)

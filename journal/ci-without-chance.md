@@ -8,7 +8,7 @@ No limit, timeout, workload or existing seed was changed, and no test is retried
 | `StandbyIT`: "Address already in use" | A block of ten ports left out its ports for HTTP, and modules shared a network | `bin/isolated` gives each module a network. `PortBlocks` deals blocks by arithmetic, and its test lists every port of every block, and of the released clusters |
 | `StockClientsTest`: the same | The cure for the first had set its `shard-port-step` to 4. The third node's second shard then listened at the next block's first port | A block has room for two shards of each server |
 | `upgrade --via gateway` | [A cold gateway](steady-checks.md), beside other rigs | It runs alone |
-| `MigrationIT`, `RollingUpgradeIT`: "an earlier write of the key may yet take effect" | A stranded reservation | See the product's fix below. The fault tests also run alone |
+| `MigrationIT`, `RollingUpgradeIT`: "an earlier write of the key may yet take effect" | [A reservation that a saved write had left](bugs/proposal-overtaken-by-its-store.md) | That is cured in the product, unless the client and all three nodes run 0.5.0. The fault tests also run alone |
 
 **A test that had stopped testing.** With a step of 4, the second node's second shard had the port of `StockClientsTest`'s gateway. The gateway exited at once, the wait for its port was satisfied by the shard, and the checks "through a gateway" ran against a node. The test now asks which process listens there. All its checks pass through a real gateway.
 
@@ -29,4 +29,5 @@ No limit, timeout, workload or existing seed was changed, and no test is retried
 
 - **A namespace of processes for each module,** by reasoning. It would end leftovers by itself. But JVMs name files in `/tmp` by their process ids, for statistics and for attaching, which the fuzzer does. Equal ids in two modules would be a new clash.
 - A listener on port 0 takes the same number for UDP, and falls back to TCP if a socket of its own test holds that one. With a few sockets among 28,000 numbers, that may fail one run in several hundred.
+- `RollingUpgradeIT` stops a node twice while all run 0.5.0, whose bug can then still refuse a write. That is estimated at under one run in 500.
 - The fault tests and the scenarios fix their seeds, but not their timing.

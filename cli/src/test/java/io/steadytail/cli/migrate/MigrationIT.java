@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Limits;
 import io.steadytail.protocol.map.Slots;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.nio.file.Files;
@@ -265,6 +266,53 @@ class MigrationIT {
       cutOver("export");
 
       assertThat(redis.keys("*")).containsExactly("spared");
+    }
+  }
+
+  /** An open bug. */
+  @Test
+  void aKeyThatAFailedBitfieldMakesIsFollowed() throws Exception {
+    try (Jedis redis = servers.redis(port, "")) {
+      follow("import", url);
+      redis.bitfield("bits", "OVERFLOW", "FAIL", "INCRBY", "u2", "0", "5");
+      cutOver("import");
+
+      assertThat(redis.exists("bits")).isTrue();
+      KnownBug.expectFailure("copied", () -> assertThat(copy.exists("bits")).as("copied").isTrue());
+    }
+  }
+
+  /** An open bug. */
+  @Test
+  void aRestartedFollowerStillWaitsForAReplicaThatIsOutOfReach() throws Exception {
+    try (Jedis primary = servers.redis(port, REPLICATING)) {
+      replicaAt(port + 1).close();
+      follow("import", url).destroyForcibly().waitFor();
+      servers.kill(port + 1);
+      Shell.eventually(() -> assertThat(primary.info("replication")).contains("slaves:0"));
+      follow("import", url);
+
+      Shell cutover = cluster.run("import", "--cutover", url);
+
+      KnownBug.expectFailure("Cut over", cutover::failed);
+    }
+  }
+
+  /** An open bug. */
+  @Test
+  void theWayBackDeletesALeftOutKeyThatTheClusterHasHadAndLost() throws Exception {
+    try (Jedis redis = servers.valkey(port, "")) {
+      redis.hset("user", Map.of("name", "Ada", "code", "1"));
+      redis.hexpire("user", 5000, "code");
+      cluster.run("import", url, "--overwrite").succeeded();
+      redis.hdel("user", "code");
+      copy.set("user", "new");
+      copy.del("user");
+
+      follow("export", url, "--overwrite");
+      cutOver("export");
+
+      KnownBug.expectFailure("kept", () -> assertThat(redis.exists("user")).as("kept").isFalse());
     }
   }
 
