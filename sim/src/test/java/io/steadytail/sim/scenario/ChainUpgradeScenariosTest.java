@@ -227,7 +227,7 @@ class ChainUpgradeScenariosTest extends RoundScene {
     assertThat(entryOn(a, KEY).valueBytes()).isEqualTo(bytes);
   }
 
-  @Scenario
+  @AlsoWithoutSnapshots
   void aProposalThatALostSwitchMadeVoidIsNotAcknowledgedByItsRound() {
     LostSwitch lost = storeTheSwitchOnlyOnA();
     loseTheSwitchButNotItsResult(lost);
@@ -235,7 +235,7 @@ class ChainUpgradeScenariosTest extends RoundScene {
     assertOnlyTheEntryCounts(lost);
   }
 
-  @Scenario
+  @AlsoWithoutSnapshots
   void aProposalThatALostSwitchMadeVoidIsNotAcknowledgedByAHome() {
     LostSwitch lost = storeTheSwitchOnlyOnA();
     Gate replies = stop(Reply.Changed.class).to(lost.proposed().client());
@@ -248,6 +248,7 @@ class ChainUpgradeScenariosTest extends RoundScene {
 
   @Scenario
   void noRoundRunsWhileTheDiskWithTheSwitchMayReturn() {
+    cluster.ruleOutSnapshots();
     LostSwitch lost = storeTheSwitchOnlyOnA();
     lost.proposed().client().crash();
     SimDisk.Snapshot real = dataOf(a).snapshot();
@@ -272,7 +273,6 @@ class ChainUpgradeScenariosTest extends RoundScene {
       Write proposed, Gate repeats, List<Gate> faults, int baseBytes, int resultBytes) {}
 
   private LostSwitch storeTheSwitchOnlyOnA() {
-    cluster.ruleOutSnapshots();
     int first = putBytes();
     roll();
     Gate repair = stopRepair();
@@ -304,6 +304,9 @@ class ChainUpgradeScenariosTest extends RoundScene {
   private void loseTheSwitchButNotItsResult(LostSwitch lost) {
     assertThat(lengthRead(a, c)).isEqualTo(lost.resultBytes());
     loseTheSwitch(lost);
+    if (!isWithoutSnapshots) {
+      vouchForRestartsBeside(a, b);
+    }
     awaitWhole(a, b, c);
     await(() -> !HeldRecords.isOpen(recordOn(c)));
     pass(10);

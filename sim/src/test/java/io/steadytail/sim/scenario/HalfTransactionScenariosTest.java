@@ -144,9 +144,8 @@ class HalfTransactionScenariosTest extends TransactionScene {
     assertThat(valueOn(newcomer, Y)).isIn(null, oldY);
   }
 
-  @Scenario
+  @AlsoWithoutSnapshots
   void aTransactionThatOutlivesItsEntryIsNotAppliedAgain() {
-    cluster.ruleOutSnapshots();
     List<Gate> gates = sendAndStoreOnlyOnA(appending(X));
     Gate repeats = stop(Request.Change.class);
     String once = read(a, c, X);
@@ -155,6 +154,9 @@ class HalfTransactionScenariosTest extends TransactionScene {
     wipeShards(a);
     b.start();
     gates.forEach(Gate::lift);
+    if (!isWithoutSnapshots) {
+      vouchForRestartsBeside(a, b);
+    }
     awaitWhole(a, b, c);
     repeats.lift();
     pass(1000);

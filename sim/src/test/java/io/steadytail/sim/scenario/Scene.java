@@ -57,6 +57,9 @@ abstract class Scene {
   SimNode c;
   SimClient client;
 
+  /** True in the first half of a scenario that runs {@link AlsoWithoutSnapshots}. */
+  boolean isWithoutSnapshots;
+
   private final List<Gate> gates = new ArrayList<>();
 
   Blueprint blueprint() {
@@ -113,7 +116,8 @@ abstract class Scene {
     b = cluster.members().get(1);
     c = cluster.members().get(2);
     client = newClient();
-    if (variesSnapshots && !isRepeat) {
+    isWithoutSnapshots = variesSnapshots && !isRepeat;
+    if (isWithoutSnapshots) {
       cluster.ruleOutSnapshots();
     }
   }
