@@ -19,10 +19,11 @@ None of this is in the product, and its commits were not kept. Only these result
 
 ## Tests to make stricter
 
-A reviewer (a model) read the edits that came with the chain, pages, transactions and the rule for overload. It found no regression that they hide, but these are looser than before.
+A reviewer (a model) [read the changes to tests](review-of-the-tests-for-0.6.0.md). These are still owed.
 
-- Five scenarios of a lost switch or half a transaction run only with `snapshots = never`.
-- More breaks are known misses than the eight of 0.5.0. `grep '^missed' sim/teeth/*.txt` lists them.
+- CI runs 320 of over 740 changed breaks. Run `MOST=1000 sim/teeth/run --changed`, mend what it misses, and then take the limit out of `bin/test`.
+- Ten breaks are known misses, and five of them are new since 0.5.0. `grep '^missed' sim/teeth/*.txt` lists them.
+- `aLostFirstEntryThatReturnsHasNoRoundsVersion` and `noRoundRunsWhileTheDiskWithTheSwitchMayReturn` run only with `snapshots = never`.
+- Only unit tests notice the breaks "losses are ordered without the map's count" and "a loss is known by its mark alone".
 - `StallsTest` tries a busy key only with chains, and no longer with rounds, where it was expected to fail.
-- `AgainstRedisTest` waits 30 s for `KEYS`, where it waited 2. No measurement shows the need.
-- No test of real processes puts a full load on a gateway that has not warmed up.
+- No test of real processes puts its whole load at once on a gateway that has not warmed up.
