@@ -22,7 +22,7 @@ None of this is in the product, and its commits were not kept. Only these result
 A reviewer (a model) [read the changes to tests](review-of-the-tests-for-0.6.0.md). These are still owed.
 
 - CI runs 320 of over 740 changed breaks. Run `MOST=1000 sim/teeth/run --changed`, mend what it misses, and then take the limit out of `bin/test`.
-- Ten breaks are known misses, and five of them are new since 0.5.0. `grep '^missed' sim/teeth/*.txt` lists them.
+- Ten breaks are known misses. `grep '^missed' sim/teeth/*.txt` lists them.
 - `aLostFirstEntryThatReturnsHasNoRoundsVersion` and `noRoundRunsWhileTheDiskWithTheSwitchMayReturn` run only with `snapshots = never`.
 - Only unit tests notice the breaks "losses are ordered without the map's count" and "a loss is known by its mark alone".
 - `StallsTest` tries a busy key only with chains, and no longer with rounds, where it was expected to fail.
