@@ -56,6 +56,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Checking histories over several keys](check-across-keys.md)
 - [Overlapping the stages of CI](overlapping-ci.md)
 - [Taking chance out of CI](ci-without-chance.md)
+- [A review of the changes to tests for 0.6.0](review-of-the-tests-for-0.6.0.md)
 - [Two upgrade tests that judged the machine](steady-checks.md)
 - [Transitions mark a state unsaved](unsaved-state.md)
 - [Unfinished work for 0.6.0](unfinished.md)

@@ -14,7 +14,7 @@ The aim is 15 minutes on 32 cores, where it took 28. The gains below were measur
 | A break names its method | 3 s, over 11 breaks |
 
 **What counts as changed.** A break runs if it is new since the previous release, or its class or its test has changed since. The last commit would be a cheaper base, but CI sees only some commits,
-and a fresh clone does not know which. A machine runs at most 40 breaks for each core, the latest changes first, and says how many that is of all.
+and a fresh clone does not know which. A machine runs at most 10 breaks for each core, the latest changes first, and says how many that is of all.
 A change in another class can still blunt a scenario, so all must run before a release. The few that name no test are only compiled, since their search can take half an hour.
 
 **What the first runs found.** Some breaks went unnoticed by their tests, most of them already in 0.5.0. Each has a line `missed` in `sim/teeth`, and is reported in every run until it has a scenario.

@@ -25,7 +25,7 @@ The failure seemed to follow `upgrade finish`, since both fell into one window o
 
 Only 158 classes load after the port opens, so loading more of them early would gain little. The time goes to the interpreter, while the first compiler works for 1.5 s.
 
-The first gateway still starts cold. It now gets 8 s of load before the judged seconds begin, not 3.
+The first gateway still starts cold. It was given 8 s of load before the judged seconds begin, not 3, and [a review](review-of-the-tests-for-0.6.0.md) undid that.
 
 The rehearsal also showed that every gateway logged a `BlockingOperationException` as it closed its scratch cluster. That is mended in `NettyLoop.close`.
 
