@@ -13,4 +13,4 @@
 
 **Tests.** `FalseLimitsTest` has one for each row, and two for the fourth. All are expected to fail. They send Redis commands to a simulated cluster.
 
-In that test, the `COPY` of a trimmed sorted set gets no answer from its home, and is refused only at its deadline. Why was not traced. It succeeds if the set once had 45,000 members, and not 60,000.
+The `COPY` of a trimmed sorted set succeeds if the set once had 45,000 members, and not 60,000. Its error [now comes at once](copy-of-a-trimmed-collection-gets-no-answer.md).

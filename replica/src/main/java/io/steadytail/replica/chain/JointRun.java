@@ -108,12 +108,14 @@ final class JointRun {
   boolean lacksAValueFor(JointRequest transaction) {
     return !Transactions.onlyOverwrites(transaction.commands())
         && transaction.keys().stream()
-            .map(contents::get)
-            .anyMatch(
-                content ->
-                    content != null
-                        && isUnread(content)
-                        && content.valueBytes() <= Limits.MAX_CHANGED_VALUE_BYTES);
+            .anyMatch(key -> has(key) && isUnread(contentOf(key)) && couldBeRead(key));
+  }
+
+  /** If not, another run would lack the value too, so the transaction is over the limit. */
+  private boolean couldBeRead(ByteBuffer key) {
+    Content base = basisOf(key).content();
+    return contentOf(key).valueBytes() <= Limits.MAX_CHANGED_VALUE_BYTES
+        && (base.pages() == null || !base.isOnlyInPages());
   }
 
   Version versionOf(ByteBuffer key) {

@@ -68,7 +68,8 @@ class FalseLimitsTest {
 
     String copied = redis.call("COPY {k}1 {k}2");
 
-    KnownBug.expectFailure("has not answered", () -> assertThat(copied).isEqualTo(":1"));
+    assertThat(copied).doesNotContain("has not answered");
+    KnownBug.expectFailure("1 MiB", () -> assertThat(copied).isEqualTo(":1"));
   }
 
   @Test
