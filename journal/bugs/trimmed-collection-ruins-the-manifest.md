@@ -10,7 +10,7 @@
 
 **Fix.**
 
-- A long key gets larger pages (`Paging.forKey`), so that all the pages of 64 MiB fit a batch of 30 MiB. So any one collection can be copied.
+- A long key gets larger pages (`Paging.forKey`), so that all the pages of 64 MiB fit a batch of 30 MiB. So the store can take a copy of any one collection. The source [could still fail to read it](trimmed-collections-never-catch-up.md).
 - The store takes no batch past that (`Writes.fitOneBatch`).
 - Writing a manifest checks that limit, so a mistake of this kind stops one node and loses nothing.
 

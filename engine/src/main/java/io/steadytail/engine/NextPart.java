@@ -90,8 +90,8 @@ public final class NextPart {
       numbers.set(number);
       bytes += length;
       bytesLeft -= 1 + length / (step > ask.firstStep() ? CATCHING_UP_FACTOR : 1);
-      coldPages += index.cached.holds(ref) ? 0 : 1;
-      coldBytes += index.cached.holds(ref) ? 0 : length;
+      coldPages += values.needsNoDisk(ref) ? 0 : 1;
+      coldBytes += values.needsNoDisk(ref) ? 0 : length;
     }
     return true;
   }

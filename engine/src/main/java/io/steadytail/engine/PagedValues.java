@@ -131,12 +131,20 @@ public final class PagedValues {
   /** Whether {@link #read} would need no disk for these pages of the durable value. */
   public boolean isCached(int partition, Layout layout, BitSet numbers) {
     byte[] key = layout.entry().key();
-    boolean cached = index.cached.holds(index.find(partition, key));
+    boolean cached = needsNoDisk(index.find(partition, key));
     for (int i = numbers.nextSetBit(0); cached && i >= 0; i = numbers.nextSetBit(i + 1)) {
-      cached =
-          index.cached.holds(index.find(Records.pagesOf(partition), layout.root.keyOfPage(key, i)));
+      cached = needsNoDisk(index.find(Records.pagesOf(partition), layout.root.keyOfPage(key, i)));
     }
     return cached;
+  }
+
+  boolean needsNoDisk(int piece) {
+    return index.cached.holds(piece) || isKnownEmpty(piece);
+  }
+
+  /** A value that has shrunk keeps many empty pages, and the index has their lengths. */
+  private boolean isKnownEmpty(int piece) {
+    return entries.valueBytes(piece) == 0 && !entries.isDamaged(piece);
   }
 
   void readWhole(
@@ -336,6 +344,8 @@ public final class PagedValues {
       if (cached != null) {
         parts.device.counters.cacheHits++;
         take(number, cached);
+      } else if (isKnownEmpty(ref)) {
+        take(number, new byte[0]);
       } else {
         StoredValue stored = StoredValue.of(place, entries, ref);
         parts.reads.read(stored, work, deadlineNanos, value -> take(number, value));

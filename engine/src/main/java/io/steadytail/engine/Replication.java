@@ -213,7 +213,7 @@ public final class Replication {
     int ref = index.find(partition, key);
     return ref != Index.NONE
         && (entries.type(ref).isPaged()
-            ? !writes.paged.anyPiece(partition, key, piece -> !index.cached.holds(piece))
+            ? !writes.paged.anyPiece(partition, key, piece -> !writes.paged.needsNoDisk(piece))
             : index.cached.holds(ref));
   }
 

@@ -80,6 +80,29 @@ class PagedValuesTest {
     assertThat(put).isEqualTo(verdict);
   }
 
+  /** They are more than may wait for the disk. */
+  @Test
+  void emptyPagesAreNotReadFromTheDisk() {
+    version = next();
+    List<byte[]> trimmed = new ArrayList<>(Collections.nCopies(20_000, new byte[0]));
+    trimmed.set(7, newPage(7));
+    versions.put(version, trimmed);
+    var patch = new Patch(Version.ABSENT, 0, 20_000, 100, bytes("h"), all(trimmed), Patch.NO_NOTES);
+    put(new Item(bytes(key), version, Item.NEVER, patch.encode(), ValueType.PAGED_SET));
+    rig.sync();
+    rig.powerCycle();
+    var layout = rig.store.paged().layout(0, bytes(key), View.DURABLE);
+    List<Patch> read = new ArrayList<>();
+
+    rig.store
+        .paged()
+        .read(0, layout, View.DURABLE, layout.allPages(), Work.REPAIR, Long.MAX_VALUE, read::add);
+    rig.await(() -> !read.isEmpty());
+
+    assertThat(read).doesNotContainNull();
+    assertThat(read.getFirst().pages().values().toArray()).isEqualTo(trimmed.toArray());
+  }
+
   @Test
   void aPatchLogsItsPagesAndNoOthers() {
     putWhole(200);

@@ -62,9 +62,12 @@ public record Paging(int pageBytes, int pagesInAStep) {
         && new PackedRows(value).count() >= FEWEST_PAGES;
   }
 
-  /** Whether a copy of one in pages goes in parts, of which a peer needs only the newer. */
-  public boolean isCopiedInParts(int length) {
-    return length > partBytes();
+  /**
+   * Whether a copy of one in pages goes in parts, of which a peer needs only the newer. One that
+   * has shrunk may be short, and still take a read for each of many pages.
+   */
+  public boolean isCopiedInParts(int length, int pageCount) {
+    return length > partBytes() || pageCount > mostPagesFor(partBytes());
   }
 
   public int partBytes() {

@@ -6,8 +6,11 @@ import io.steadytail.core.Patch;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
+import io.steadytail.engine.PagedValues.Layout;
+import io.steadytail.engine.PagedValues.View;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.log.BulkRead;
+import io.steadytail.protocol.collection.Paging;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
 import java.util.ArrayList;
@@ -49,10 +52,7 @@ final class ValueFetch {
     for (byte[] key : fetch.keys()) {
       Entry entry = store.get(partition, key);
       boolean goesInParts =
-          !inOnePiece
-              && entry != null
-              && entry.type().isPaged()
-              && shard.settings().paging().isCopiedInParts(entry.valueBytes());
+          !inOnePiece && entry != null && isCopiedInParts(entry, shard.settings().paging());
       boolean isCached = !goesInParts && store.replication().isCached(partition, key);
       if (entry == null || (fetch.cachedOnly() && !isCached)) {
         continue;
@@ -75,6 +75,14 @@ final class ValueFetch {
       reads.add(read);
       read.forEachNumber(shared::set);
     }
+  }
+
+  private boolean isCopiedInParts(Entry entry, Paging paging) {
+    if (!entry.type().isPaged()) {
+      return false;
+    }
+    Layout layout = store.paged().layout(partition, entry.key(), View.DURABLE);
+    return paging.isCopiedInParts(entry.valueBytes(), layout == null ? 0 : layout.pageCount());
   }
 
   static long mostBytesOf(Entry entry) {
