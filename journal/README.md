@@ -580,3 +580,5 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`status` takes a late answer for an outage (open)](bugs/status-takes-silence-for-an-outage.md)
 - [A node takes under 200 TLS connections a second (open)](bugs/tls-handshakes-use-one-thread.md)
 - [A node that vanishes from service discovery raises no alert (open)](bugs/vanished-node-raises-no-alert.md)
+- [`COPY` of a collection that had shrunk got no answer](bugs/copy-of-a-trimmed-collection-gets-no-answer.md)
+- [A node never caught up on a collection that had shrunk](bugs/trimmed-collections-never-catch-up.md)
