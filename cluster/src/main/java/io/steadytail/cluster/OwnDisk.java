@@ -99,7 +99,8 @@ final class OwnDisk {
     }
     if (wanted <= identity.latestDisk()) {
       long latest = identity.latestDisk();
-      if (site.spare().mayBeOld()) {
+      // An empty folder knows only what the map lists, and the map may come from a restored one.
+      if (site.spare().mayBeOld() || latest != DiskNumber.AWAITED) {
         latest = Math.max(latest, DiskNumber.forgottenBy(site.loop().wallMillis()));
       }
       wanted = DiskNumber.after(latest, site.loop().random());

@@ -4,7 +4,7 @@ import java.time.Instant;
 import java.util.random.RandomGenerator;
 
 /**
- * Orders the disks that a node has had (R10). The high half counts replacements. The low half is
+ * Orders the disks that a node has had (R10). The high half rises with each one. The low half is
  * random, so that not even a map which has forgotten a number gives it out again.
  */
 public final class DiskNumber {
@@ -39,7 +39,7 @@ public final class DiskNumber {
   }
 
   /**
-   * What a restored folder's number should be above. It has forgotten its node's later disks, and a
+   * What a replacement's number should be above. A restore forgets the node's later disks, and a
    * map that lists one may yet come back and end it. The seconds outrun any count of those. A wrong
    * clock costs no more than that end.
    */

@@ -6,6 +6,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 
 /**
@@ -29,6 +31,15 @@ class PartedHistoryScenariosTest extends Scene {
   private Map<SimNode, List<Snapshot>> tuesday;
   private String ofTuesday;
   private String ofWednesday;
+  private boolean isRuinedByAKnownBug;
+
+  @AfterEach
+  @Override
+  void liftFaultsAndCheckEverything() {
+    if (!isRuinedByAKnownBug) {
+      super.liftFaultsAndCheckEverything();
+    }
+  }
 
   @Scenario
   void aDiskWithAHigherMarkIsSetAsideAndTheOthersServeOn() {
@@ -182,6 +193,78 @@ class PartedHistoryScenariosTest extends Scene {
     assertWednesdayStandsBeside(a);
   }
 
+  @Scenario
+  void aReturningMapEndsNoNodeThatWentOnFromAnEmptyFolder() {
+    liveThroughLosses(0, this::replaceTheDisksOfBAndCOften);
+    goOnFromAAlone();
+    int starts = b.starts() + c.starts();
+
+    bringBack(a);
+    pass(30_000);
+
+    assertThat(b.starts() + c.starts()).as("starts of B and C").isEqualTo(starts);
+    assertWednesdayStandsBeside(a);
+  }
+
+  @Scenario
+  void aReturningMapRemovesNoLiveNode() throws Exception {
+    liveThroughLosses(0, this::removeBAndC);
+    goOnByForce();
+
+    expectTheReturnOfAToRemoveBAndC();
+  }
+
+  @Scenario
+  void aReturningMapOfAHigherLineageRemovesNoLiveNode() throws Exception {
+    liveThroughLosses(
+        0,
+        () -> {
+          replaceTheDisksOfBAndCOften();
+          removeBAndC();
+        });
+    goOnByAcceptLoss();
+
+    expectTheReturnOfAToRemoveBAndC();
+  }
+
+  private void expectTheReturnOfAToRemoveBAndC() throws Exception {
+    assertThat(cluster.members()).containsExactly(a, b, c);
+
+    bringBack(a);
+    pass(30_000);
+
+    isRuinedByAKnownBug = true;
+    KnownBug.expectFailure(
+        "the members", () -> assertThat(cluster.members()).as("the members").contains(b, c));
+  }
+
+  private void replaceTheDisksOfBAndCOften() {
+    for (int i = 0; i < 3; i++) {
+      List.of(b, c).forEach(SimNode::crash);
+      List.of(b, c).forEach(this::wipe);
+      acceptLossOf(b, c);
+      pass(2000);
+    }
+  }
+
+  /**
+   * Each is down when it is removed, since a simulated node that hears of it never starts again.
+   */
+  private void removeBAndC() {
+    List<SimNode> spares = List.of(cluster.addNode(), cluster.addNode());
+    await(() -> spares.stream().allMatch(SimNode::hasStarted));
+    for (SimNode node : List.of(b, c)) {
+      pass(5000);
+      node.crash();
+      var removal = cluster.operator().admin().remove(List.of(node.name()));
+      await(removal::isDone);
+      assertThat(removal).isCompleted();
+      await(() -> cluster.hasReplaced(node));
+    }
+    pass(2000);
+    spares.forEach(SimNode::destroy);
+  }
+
   private void replaceTheDiskOfBOften() {
     for (int i = 0; i < 3; i++) {
       wipe(b);
@@ -250,6 +333,19 @@ class PartedHistoryScenariosTest extends Scene {
 
   private void goOnByAcceptLoss() {
     restoreMonday(SimNode::noteCopiedFiles);
+    acceptLossOf(a, b, c);
+    writeOnWednesday();
+  }
+
+  private void goOnFromAAlone() {
+    restoreMonday(
+        node -> {
+          if (node == a) {
+            node.noteCopiedFiles();
+          } else {
+            node.disks().forEach(SimDisk::wipe);
+          }
+        });
     acceptLossOf(a, b, c);
     writeOnWednesday();
   }
