@@ -2,7 +2,7 @@
 #
 #   R1 what the break does        the rule that it weakens, and a title
 #   in client quorum/Write        the module and the class
-#   by membership.ZonesTest#name  the test class that must notice, of sim, engine.* or replica.*, and the method to try first
+#   by membership.ZonesTest#name  the test class that must notice, of sim, client.*, engine.* or replica.*, and the method to try first
 #   missed why                    optional: that class is known not to notice, so a scenario is owed
 #   - text                        the first occurrence of this
 #   + text                        is replaced with this
@@ -44,7 +44,7 @@ build() {
   # bin/test has built it already, and its other stages are running from those jars.
   [[ -n ${ALREADY_BUILT:-} ]] || mvn -B -q -Dquick -DskipTests -pl sim -am package dependency:build-classpath \
     -Dmdep.outputFile=target/test.classpath >"$scratch/build" 2>&1 || { cat "$scratch/build"; exit 1; }
-  classpath=sim/target/test-classes:engine/target/test-classes:replica/target/test-classes:sim/target/classes:$(<sim/target/test.classpath)
+  classpath=sim/target/test-classes:client/target/test-classes:engine/target/test-classes:replica/target/test-classes:sim/target/classes:$(<sim/target/test.classpath)
 }
 
 applies() {

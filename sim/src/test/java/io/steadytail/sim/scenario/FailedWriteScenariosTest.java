@@ -299,6 +299,7 @@ class FailedWriteScenariosTest extends Scene {
     stop(Request.Read.class).to(b);
     Gate stores = stop(Request.Write.class).to(c);
     Gate values = stop(Gate.body(Body.Items.class)).to(c);
+    stop(Request.Release.class).to(c);
     putMany(prefix, 1030, 20);
     b.crash();
     await(a::isSealed);
