@@ -51,8 +51,12 @@ final class Confinement {
       call("signal", signal, SIG_IGN); // A server that gets these with it has commands to finish.
     }
     if (System.getProperty("os.name").equals("Linux")) {
-      // If memory runs out all the same, the kernel ends this process and not its server.
-      Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
+      // If memory runs out all the same, the kernel should end this process and not its server.
+      // That is only a hint, which a sandbox need not take.
+      Path score = Path.of("/proc/self/oom_score_adj");
+      if (Files.isWritable(score)) {
+        Files.writeString(score, "1000");
+      }
       limit(RLIMIT_DATA, dataBytes() + WorkerMemory.LUA_BYTES);
       limit(RLIMIT_FSIZE, 0);
       limit(RLIMIT_CORE, 0);
