@@ -26,4 +26,26 @@ A route that has moved adds up to 14 bytes to each message. A script's reply, an
 
 **Tests.** `BusyPubSubTest`, with its breaks in `sim/teeth/pubsub.txt`, `PublicationsTest`, `LimitsTest.aClientThatIsNotListenedToIsCatchingUpOnlyWhileItReads`, and `PubSubTest.processesThatNeverReadGetNobodysMessageRefused` on real processes.
 
-**Not shown, and not mended.** A messenger still matches a whole read against its own patterns in one turn. With thousands of patterns and a flood that they hear, it could miss 8 s of heartbeats.
+## Nothing bounded the patient messages
+
+An independent tester (a model) found that the same day, also before the release. The fix had relied on a connection's memory to bound them, and that failed twice.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| On a slow uplink, scripts of 5,000 tiny messages took a gateway's live heap from 10 to 687 MiB. With 512 MiB, it exited | A connection counted about 30 bytes for a message whose objects took about 900 | They stay packed, as they are counted. A loop unpacks and sends 8 MiB at a time, at 1 KiB more for each (`PublishOrder`). The heap now stops at 27 MiB |
+| Beside 5,000 patterns, 200 of 449 successful scripts' messages were lost, and `PUBLISH` was refused for minutes | A message that had been sent timed out, so its script's reply left and the next script ran. The broker's backlog filled, and refused them | A link has at most 1 MiB of them unanswered, timed out or not. The rest wait, and so do their scripts' replies |
+
+**Designs that lost,** by reasoning.
+- Only counting 1 KiB for each message. Scripts that have already run would pass the hard limit, which closes their connections and forgets the room of their messages.
+- No deadline for a message that was sent. One paused node would hold up the reply of every script that publishes through it.
+
+**Cost.** Scripts now go at their broker's pace. In the second case, 35 of the 50 clients gave up after 60 s without a reply. A process sends a node 1 MiB of scripts' messages, or one larger one, in a round trip.
+A connection that the server closes loses the messages that still wait, with the reply.
+
+**Tests.** `ScriptMessagesTest`, `PublicationsTest.aScriptsMessagesAreKeptPacked`, and `BusyPubSubTest.aBrokerIsSentFewOfScriptsMessagesUntilItAnswersThoughTheyTimeOut`, with its break.
+
+## Not shown, and not mended
+
+A broker still drops scripts' messages past 128 MiB. Each process can add about 1 MiB of small ones, or 3 MiB of the largest, to 64 MiB of plain ones. So that takes over 20 processes.
+
+A messenger still matches a whole read against its own patterns in one turn. With thousands of patterns and a flood that they hear, it could miss 8 s of heartbeats.

@@ -43,6 +43,9 @@ final class Admission {
   /** The part of the memory that may be kept for scripts' long replies. */
   private static final long LONG_REPLY_BYTES = 12 << 20;
 
+  /** Scripts' messages that are on their way, beside the memory that holds them packed. */
+  private static final long MESSAGE_BYTES = 8 << 20;
+
   private static final long RESERVE_FOR_SMALL_BYTES = 16 << 20;
   private static final long HARD_LIMIT_BYTES = 96 << 20;
   private static final long INPUT_BYTES = 64 << 20;
@@ -85,6 +88,7 @@ final class Admission {
   private @Nullable Ticket overdrawn;
   private long quietUntilNanos;
   private long patienceNanos = PATIENCE_NANOS;
+  private long messageBytes;
   private long asideServed;
   private long asideFailures;
 
@@ -142,7 +146,7 @@ final class Admission {
   /** Whether nothing is counted anywhere, and nobody waits. */
   boolean isIdle() {
     return overdrawn == null
-        && buffers.heldBytes() + input.heldBytes() == 0
+        && buffers.heldBytes() + input.heldBytes() + messageBytes == 0
         && Stream.of(work, writes, aside, scripts, longReplies, memory)
             .allMatch(line -> line.heldBytes() == 0 && line.waiters() == 0);
   }
@@ -304,6 +308,16 @@ final class Admission {
     @Override
     public void holdForLongReply(int moreBytes) {
       longReplies.hold(moreBytes);
+    }
+
+    @Override
+    public boolean hasRoomForMessage() {
+      return messageBytes < MESSAGE_BYTES;
+    }
+
+    @Override
+    public void holdForMessage(int moreBytes) {
+      messageBytes += moreBytes;
     }
 
     @Override

@@ -41,6 +41,9 @@ final class BrokerLink implements Receiver {
   private static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int BATCH_BYTES = 64 << 10;
 
+  /** A broker must keep patient messages however busy it is, so it is sent few at a time. */
+  private static final int MAX_PATIENT_BYTES = 1 << 20;
+
   private static final String NO_ROOM = "a node has reached its limit of subscriptions";
   static final String OVERRUN = "this process fell 16 MiB of messages behind a node";
   private static final String FEWER_RIGHTS = "its user's rights have changed";
@@ -72,12 +75,14 @@ final class BrokerLink implements Receiver {
     final Body.Builder body;
     final long deadlineNanos;
     final Asker asker;
+    final int patientBytes;
     boolean hasOutcome;
 
     Request(Body.Builder body, long deadlineNanos, Asker asker) {
       this.body = body;
       this.deadlineNanos = deadlineNanos;
       this.asker = asker;
+      patientBytes = body.getPublish().getPatient() ? Broker.bytesOf(body.getPublish()) : 0;
     }
 
     void fail(Failure failure, String reason) {
@@ -108,6 +113,9 @@ final class BrokerLink implements Receiver {
 
   /** The number of its present connection. */
   private long connection;
+
+  /** What the broker may be holding of the unanswered requests that are patient. */
+  private long patientBytes;
 
   private long lastId;
   private long usedNanos;
@@ -164,9 +172,14 @@ final class BrokerLink implements Receiver {
   }
 
   private void sendRequests() {
-    while (!unsent.isEmpty() && send(unsent.getFirst().body)) {
+    while (!unsent.isEmpty() && brokerHasRoom(unsent.getFirst()) && send(unsent.getFirst().body)) {
+      patientBytes += unsent.getFirst().patientBytes;
       requests.put(lastId, unsent.removeFirst());
     }
+  }
+
+  private boolean brokerHasRoom(Request request) {
+    return request.patientBytes == 0 || patientBytes < MAX_PATIENT_BYTES;
   }
 
   /** Runs a task once all that the broker has sent so far is here, or the link is down. */
@@ -287,6 +300,7 @@ final class BrokerLink implements Receiver {
     }
     Request request = requests.remove(id);
     if (request != null) {
+      patientBytes -= request.patientBytes;
       if (!result.getRefusal().isEmpty()) {
         Failure failure = result.getForbidden() ? Failure.FORBIDDEN : Failure.REFUSED;
         request.fail(failure, result.getRefusal());
@@ -318,6 +332,7 @@ final class BrokerLink implements Receiver {
     }
     state = State.DOWN;
     connection++;
+    patientBytes = 0;
     untold.clear();
     batchId = 0;
     confirmed = changes;

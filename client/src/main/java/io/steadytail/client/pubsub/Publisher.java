@@ -52,7 +52,7 @@ final class Publisher {
 
   void ask(int partition, Body.Builder body, long deadlineNanos, Outcome<Long> outcome) {
     int bytes = REQUEST_BYTES + (body.hasPublish() ? body.getPublish().getSerializedSize() : 0);
-    // A patient message is bounded by its connection, whose reply waits for it.
+    // Patient messages are bounded by their sender, and once they have timed out by their link.
     if (heldBytes + bytes > MAX_HELD_BYTES && !BrokerLink.isPatient(body)) {
       outcome.failed(Failure.REFUSED, "64 MiB of messages are on their way already");
       return;

@@ -67,7 +67,7 @@ final class Backlog {
     }
   }
 
-  private static int bytesOf(Publication message) {
+  static int bytesOf(Publication message) {
     return ENTRY_BYTES + message.getSerializedSize();
   }
 }

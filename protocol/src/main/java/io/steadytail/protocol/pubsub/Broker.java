@@ -256,6 +256,11 @@ public final class Broker implements Receiver {
     }
   }
 
+  /** The room that a message takes while it waits to be matched. */
+  public static int bytesOf(Publication message) {
+    return Backlog.bytesOf(message);
+  }
+
   public static int listedBytes(Topic channel) {
     return channel.name().length + 8;
   }

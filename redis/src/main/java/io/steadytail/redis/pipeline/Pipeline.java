@@ -438,7 +438,9 @@ public final class Pipeline {
       return;
     }
     publishing =
-        publishing == null ? new PublishOrder(this, Objects.requireNonNull(post)) : publishing;
+        publishing == null
+            ? new PublishOrder(this, room, Objects.requireNonNull(post))
+            : publishing;
     publishing.add(call, reply);
     onProgress.run();
   }

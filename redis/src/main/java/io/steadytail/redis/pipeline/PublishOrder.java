@@ -2,9 +2,11 @@ package io.steadytail.redis.pipeline;
 
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.resp.Resp.Unsent;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,15 +16,25 @@ import java.util.function.Consumer;
 /**
  * Sends a connection's messages in the order of their commands, and each only once the writes
  * before it have ended. So whoever hears "it has changed" finds that it has, whatever the slot.
+ *
+ * <p>Nothing further on refuses a script's messages, so they are bounded here. They stay packed in
+ * their command's memory until the loop has room for them.
  */
 final class PublishOrder {
+  /** The objects of a message on its way, here and in the messenger. */
+  private static final int POSTED_BYTES = 1024;
+
   private final Pipeline pipeline;
+  private final Room room;
   private final BiConsumer<Unsent.Message, Consumer<Resp>> post;
   private final Map<Call, Resp> drafts = new HashMap<>();
   private final Set<Call> sent = new HashSet<>();
+  private final ArrayDeque<Batch> due = new ArrayDeque<>(1);
+  private long heldBytes;
 
-  PublishOrder(Pipeline pipeline, BiConsumer<Unsent.Message, Consumer<Resp>> post) {
+  PublishOrder(Pipeline pipeline, Room room, BiConsumer<Unsent.Message, Consumer<Resp>> post) {
     this.pipeline = pipeline;
+    this.room = room;
     this.post = post;
   }
 
@@ -68,18 +80,70 @@ final class PublishOrder {
     for (int i = 0; i < replies.size(); i++) {
       int place = i;
       if (replies.get(i) instanceof Unsent part) {
-        for (Unsent.Message message : part.messages()) {
-          left[0]++;
-          post.accept(
-              message,
-              count -> {
-                replies.set(place, replyTo(call, part, count));
-                countOne.run();
-              });
-        }
+        left[0]++;
+        due.add(new Batch(part, count -> replies.set(place, replyTo(call, part, count)), countOne));
       }
     }
+    postWhatFits();
     countOne.run();
+  }
+
+  /** One message may always be on its way, so that none waits for other connections' brokers. */
+  private void postWhatFits() {
+    while (!due.isEmpty()) {
+      Batch batch = due.element();
+      if (!batch.rest.hasNext()) {
+        due.remove().countOne();
+      } else if (!batch.isOfScript || heldBytes == 0 || room.hasRoomForMessage()) {
+        batch.postNext();
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void hold(int moreBytes) {
+    heldBytes += moreBytes;
+    room.holdForMessage(moreBytes);
+  }
+
+  /** One command's messages. */
+  private final class Batch {
+    final Iterator<Unsent.Message> rest;
+    final boolean isOfScript;
+    private final Consumer<Resp> onCount;
+    private final Runnable onEnd;
+
+    /** Its messages on their way, and one more while it is due. */
+    private int left = 1;
+
+    Batch(Unsent part, Consumer<Resp> onCount, Runnable onEnd) {
+      rest = part.messages().iterator();
+      isOfScript = part.reply() != null;
+      this.onCount = onCount;
+      this.onEnd = onEnd;
+    }
+
+    void postNext() {
+      Unsent.Message message = rest.next();
+      int bytes = isOfScript ? POSTED_BYTES + message.bytes() : 0;
+      left++;
+      hold(bytes);
+      post.accept(
+          message,
+          count -> {
+            hold(-bytes);
+            onCount.accept(count);
+            countOne();
+            postWhatFits();
+          });
+    }
+
+    void countOne() {
+      if (--left == 0) {
+        onEnd.run();
+      }
+    }
   }
 
   /** A script that may have written keeps its reply, or its caller would take it for refused. */
@@ -89,9 +153,12 @@ final class PublishOrder {
     return own == null || (cannotPublish && !call.writes) ? count : own;
   }
 
-  /** The writes before them may never end, so their messages are dropped. */
+  /** Drops the messages that wait. Their memory is given back, and earlier writes may never end. */
   void abandon() {
     List.copyOf(drafts.keySet()).forEach(call -> pipeline.finish(call, Resp.OK));
     drafts.clear();
+    while (!due.isEmpty()) {
+      due.remove().countOne();
+    }
   }
 }

@@ -29,6 +29,12 @@ public interface Room {
   /** Counts that memory in, and out by a negative amount. */
   void holdForLongReply(int moreBytes);
 
+  /** Whether more of scripts' messages may be on their way. Nobody is woken when they may. */
+  boolean hasRoomForMessage();
+
+  /** Counts such a message in, and out by a negative amount, even after its connection's end. */
+  void holdForMessage(int moreBytes);
+
   /** Whether a command may start, or else waits in line. One that is alone passes the pipelines. */
   boolean mayWork(boolean writing, boolean alone);
 

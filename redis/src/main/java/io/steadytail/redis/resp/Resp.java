@@ -200,9 +200,11 @@ public sealed interface Resp {
   /**
    * The place of a reply until its command's messages have been published.
    *
+   * @param messages a script's are unpacked anew by each iterator, since a small one's objects take
+   *     many times its {@link Message#bytes}
    * @param reply null if it is to be the message's count
    */
-  record Unsent(List<Message> messages, @Nullable Resp reply) implements Resp {
+  record Unsent(Iterable<Message> messages, @Nullable Resp reply) implements Resp {
     /**
      * @param isPatient whether it must wait for room, since its sender would not hear of a refusal
      */
@@ -223,8 +225,11 @@ public sealed interface Resp {
 
     @Override
     public int maxBytes() {
-      return messages.stream().mapToInt(Message::bytes).sum()
-          + (reply == null ? 0 : reply.maxBytes());
+      int bytes = reply == null ? 0 : reply.maxBytes();
+      for (Message message : messages) {
+        bytes += message.bytes();
+      }
+      return bytes;
     }
   }
 

@@ -7,8 +7,11 @@ import io.steadytail.protocol.net.Wire;
 import io.steadytail.protocol.pubsub.Topic;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.resp.Resp.Unsent.Message;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A script may run several times, and on another node. So its messages travel ahead of its reply,
@@ -36,8 +39,14 @@ public final class Publications {
       return format.apply(attached);
     }
     ByteBuf in = Unpooled.wrappedBuffer(attached).skipBytes(1);
-    List<Message> messages = Wire.readList(in, Publications::read);
-    return new Resp.Unsent(messages, format.apply(ByteBufUtil.getBytes(in)));
+    int count = Wire.readList(in, Publications::read).size();
+    byte[] packed = Arrays.copyOfRange(attached, 1 + Integer.BYTES, in.readerIndex());
+    return new Resp.Unsent(() -> unpack(packed, count), format.apply(ByteBufUtil.getBytes(in)));
+  }
+
+  private static Iterator<Message> unpack(byte[] packed, int count) {
+    ByteBuf in = Unpooled.wrappedBuffer(packed);
+    return Stream.generate(() -> read(in)).limit(count).iterator();
   }
 
   private static void write(ByteBuf out, Message message) {

@@ -51,6 +51,14 @@ public final class AmpleRoom implements Room {
   public void holdForLongReply(int moreBytes) {}
 
   @Override
+  public boolean hasRoomForMessage() {
+    return true;
+  }
+
+  @Override
+  public void holdForMessage(int moreBytes) {}
+
+  @Override
   public void setAside(int bytes) {}
 
   @Override

@@ -15,4 +15,13 @@ class PublicationsTest {
     Resp reply = Publications.detach(Publications.attach(List.of(message), new byte[1]), Resp::of);
     assertThat(((Unsent) reply).messages()).singleElement().matches(Unsent.Message::isPatient);
   }
+
+  @Test
+  void aScriptsMessagesAreKeptPacked() {
+    var message = new Unsent.Message(new Topic(Topic.Kind.CHANNEL, new byte[1]), new byte[] {7});
+    byte[] attached = Publications.attach(List.of(message, message), new byte[1]);
+    var messages = ((Unsent) Publications.detach(attached, Resp::of)).messages();
+    assertThat(messages).hasSize(2).allMatch(each -> each.payload()[0] == 7);
+    assertThat(messages.iterator().next()).isNotSameAs(messages.iterator().next());
+  }
 }

@@ -71,6 +71,39 @@ class BusyPubSubTest {
   }
 
   @Test
+  void aBrokerIsSentFewOfScriptsMessagesUntilItAnswersThoughTheyTimeOut() {
+    Runnable release = rig.holdBack("n1", "publisher");
+    List<CompletableFuture<String>> all = sendFromScripts(5000);
+    rig.run(5000);
+    int sent = rig.read(inbox).size();
+    assertThat(sent).isBetween(1000, 2048);
+    assertThat(all.subList(sent, 5000)).noneMatch(CompletableFuture::isDone);
+
+    release.run();
+    assertThat(rig.await(all.getLast())).isEqualTo("1");
+    rig.run(10);
+    assertThat(rig.read(inbox))
+        .isEqualTo(IntStream.range(sent, 5000).mapToObj(i -> "" + i).toList());
+  }
+
+  @Test
+  void aLinkThatComesBackHasRoomForScriptsMessagesAgain() {
+    rig.kill(2);
+    rig.kill(3);
+    Runnable release = rig.holdBack("n1", "publisher");
+    var _ = sendFromScripts(3000);
+    rig.run(100);
+    rig.network.reset("publisher");
+    release.run();
+    rig.run(1000);
+    assertThat(rig.await(publisher.send("c", "m", true))).isEqualTo("1");
+  }
+
+  private List<CompletableFuture<String>> sendFromScripts(int count) {
+    return IntStream.range(0, count).mapToObj(i -> publisher.send("c", "" + i, true)).toList();
+  }
+
+  @Test
   void aProcessThatIsCatchingUpIsNotTakenForSilent() {
     record CatchingUp(Link link) implements ForwardingLink {
       @Override
