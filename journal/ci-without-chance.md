@@ -25,6 +25,20 @@ No limit, timeout, workload or existing seed was changed, and no test is retried
 | Spring's eviction in the background had to end within an outage | The test waits for its refusal |
 | A heap had to stay full | The expected failure runs under a collector that frees nothing |
 
+## Failures on the way
+
+One full run failed, and so did a run of all the changed breaks.
+
+| Failure | Cause | Cure |
+|---|---|---|
+| `StalledNodesTest` | The first cure of the reservation sent more releases than it needed | In the product |
+| `SeedsTest`, conditional seed 160 | [A real bug](bugs/repeat-of-a-transaction-answers-early.md) | In the product |
+| `HeavyRoundScenariosTest` | Its load relied on [a bug that had been fixed](bugs/one-key-transaction-halved-at-a-limit.md) | Another load, [reviewed](review-of-the-tests-for-0.6.0.md) |
+| `ControlSchemaIT` | It could not read a record that had gained a field | The record is annotated |
+| Stale and missed breaks | Fixes had moved their text, or blunted their scenarios | New text and tests |
+| The break "a partition takes more reservations than a listing can name" | The new releases emptied the partition first | Its scenario holds them back |
+| The break "a stall is taken for the time of each step" | Only a run with random stalls noticed it, and no longer does. A scenario with one stall did not either | `ReplyTimeTest` |
+
 ## What lost, and what is left
 
 - **A namespace of processes for each module,** by reasoning. It would end leftovers by itself. But JVMs name files in `/tmp` by their process ids, for statistics and for attaching, which the fuzzer does. Equal ids in two modules would be a new clash.

@@ -21,7 +21,7 @@ None of this is in the product, and its commits were not kept. Only these result
 
 A reviewer (a model) [read the changes to tests](review-of-the-tests-for-0.6.0.md). These are still owed.
 
-- CI runs 320 of over 740 changed breaks. Run `MOST=1000 sim/teeth/run --changed`, mend what it misses, and then take the limit out of `bin/test`.
+- CI runs 320 of about 760 changed breaks. One run of them all, by `MOST=1000 sim/teeth/run --changed`, [missed two](ci-without-chance.md#failures-on-the-way), which are now caught. Take the limit out of `bin/test`.
 - Ten breaks are known misses. `grep '^missed' sim/teeth/*.txt` lists them.
 - `aLostFirstEntryThatReturnsHasNoRoundsVersion` and `noRoundRunsWhileTheDiskWithTheSwitchMayReturn` run only with `snapshots = never`.
 - Only unit tests notice the breaks "losses are ordered without the map's count" and "a loss is known by its mark alone".
