@@ -44,6 +44,21 @@ A connection that the server closes loses the messages that still wait, with the
 
 **Tests.** `ScriptMessagesTest`, `PublicationsTest.aScriptsMessagesAreKeptPacked`, and `BusyPubSubTest.aBrokerIsSentFewOfScriptsMessagesUntilItAnswersThoughTheyTimeOut`, with its break.
 
+## A stop dropped the replies that waited for them
+
+Another independent tester (a model) found that in the fix above. With over 7 s of messages waiting, a gateway that got SIGTERM exited without answering 18 of 20 applied scripts. The manual says that such commands may be sent again, which would apply them twice.
+
+**Cause.** A stop counts on every command having its reply within one timeout, and a script's reply now waits with no deadline.
+
+**Fix.** When a stop's replies are overdue, after 3 s, scripts get theirs without waiting for their messages. **Cost.** The messages that still wait are lost, as they would have been at the exit.
+
+**Test.** `ScriptMessagesTest.aStopWaitsOnlySoLongForThemBeforeItSendsTheScriptsReplies`.
+
+## A node's restart drops them: open
+
+The same tester restarted three nodes in turn, under scripts of 1,000 messages. Of about 3,000 scripts that succeeded, 14 and 10 lost all their messages, and none did without restarts.
+By reading, `BrokerLink.onDown` gives up even the requests that it never sent. The cure to try is to hand those back to their route. It has no test yet.
+
 ## Not shown, and not mended
 
 A broker still drops scripts' messages past 128 MiB. Each process can add about 1 MiB of small ones, or 3 MiB of the largest, to 64 MiB of plain ones. So that takes over 20 processes.

@@ -32,7 +32,6 @@ final class Departure {
   private final Runnable wake;
   private boolean begun;
   private long sinceNanos;
-  private boolean repliesOverdue;
 
   /** The refusal of a connection that has had its time to come to a pause. */
   private @Nullable String farewell;
@@ -69,7 +68,7 @@ final class Departure {
   }
 
   private void releaseReplies() {
-    repliesOverdue = true;
+    pipeline.onRepliesOverdue();
     wake.run();
   }
 
@@ -96,7 +95,7 @@ final class Departure {
   }
 
   boolean repliesAreOverdue() {
-    return repliesOverdue;
+    return pipeline.repliesAreOverdue();
   }
 
   boolean discardsInput() {

@@ -3,6 +3,8 @@ package io.steadytail.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.steadytail.protocol.pubsub.Topic;
 import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.pipeline.PublishCall;
@@ -80,6 +82,24 @@ class ScriptMessagesTest {
     assertThat(admission.isIdle()).isTrue();
   }
 
+  /** Or its client would take the script for not applied, and send it again. */
+  @Test
+  void aStopWaitsOnlySoLongForThemBeforeItSendsTheScriptsReplies() {
+    var client = new Client();
+    client.runScript(MANY);
+    client.runScript(List.of("second"));
+    client.pipeline.stop("it is stopping");
+    assertThat(client.pipeline.hasWrites()).isTrue();
+
+    client.pipeline.onRepliesOverdue();
+
+    assertThat(client.pipeline.hasWrites()).isFalse();
+    assertThat(client.replies()).isEqualTo("$1\r\n\0\r\n".repeat(2));
+    client.answerAll();
+    assertThat(client.posted.size()).isLessThanOrEqualTo(MOST_ON_THEIR_WAY);
+    assertThat(admission.isIdle()).isTrue();
+  }
+
   private static Unsent.Message message(String text) {
     return new Unsent.Message(new Topic(Topic.Kind.CHANNEL, new byte[1]), text.getBytes(UTF_8));
   }
@@ -115,6 +135,13 @@ class ScriptMessagesTest {
     void run(Resp draft) {
       pipeline.add(new PublishCall(draft));
       pipeline.run();
+    }
+
+    String replies() {
+      ByteBuf out = pipeline.takeReplies(UnpooledByteBufAllocator.DEFAULT, Long.MAX_VALUE);
+      String text = out.toString(UTF_8);
+      out.release();
+      return text;
     }
 
     void answerOne() {

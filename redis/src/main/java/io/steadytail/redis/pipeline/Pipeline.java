@@ -65,6 +65,7 @@ public final class Pipeline {
   private final WriteWindow writes = new WriteWindow(MAX_KEYS);
   private @Nullable BiConsumer<Resp.Unsent.Message, Consumer<Resp>> post;
   private @Nullable PublishOrder publishing;
+  private boolean repliesOverdue;
   private int recentValueBytes;
   private @Nullable String whyStopping;
   private boolean holdsWrites;
@@ -370,9 +371,21 @@ public final class Pipeline {
     return !ready.isEmpty() || (!unworked.isEmpty() && !awaitsLoop) || bug != null;
   }
 
-  /** No more operations start, so every command has its reply within one timeout. */
+  /** No more operations start, so every command has its outcome within one timeout. */
   public void stop(String why) {
     whyStopping = why;
+  }
+
+  /** A client that got no reply would send an applied command again, so none waits any longer. */
+  public void onRepliesOverdue() {
+    repliesOverdue = true;
+    if (publishing != null) {
+      publishing.postWhatFits();
+    }
+  }
+
+  public boolean repliesAreOverdue() {
+    return repliesOverdue;
   }
 
   public boolean isStopping() {

@@ -30,6 +30,7 @@ final class PublishOrder {
   private final Map<Call, Resp> drafts = new HashMap<>();
   private final Set<Call> sent = new HashSet<>();
   private final ArrayDeque<Batch> due = new ArrayDeque<>(1);
+  private final List<Batch> unendedOfScripts = new ArrayList<>(1);
   private long heldBytes;
 
   PublishOrder(Pipeline pipeline, Room room, BiConsumer<Unsent.Message, Consumer<Resp>> post) {
@@ -81,7 +82,13 @@ final class PublishOrder {
       int place = i;
       if (replies.get(i) instanceof Unsent part) {
         left[0]++;
-        due.add(new Batch(part, count -> replies.set(place, replyTo(call, part, count)), countOne));
+        var batch =
+            new Batch(part, count -> replies.set(place, replyTo(call, part, count)), countOne);
+        due.add(batch);
+        if (part.reply() != null) {
+          replies.set(place, part.reply());
+          unendedOfScripts.add(batch);
+        }
       }
     }
     postWhatFits();
@@ -89,16 +96,21 @@ final class PublishOrder {
   }
 
   /** One message may always be on its way, so that none waits for other connections' brokers. */
-  private void postWhatFits() {
+  void postWhatFits() {
     while (!due.isEmpty()) {
       Batch batch = due.element();
       if (!batch.rest.hasNext()) {
         due.remove().countOne();
       } else if (!batch.isOfScript || heldBytes == 0 || room.hasRoomForMessage()) {
         batch.postNext();
+      } else if (pipeline.repliesAreOverdue()) {
+        due.remove().countOne();
       } else {
         return;
       }
+    }
+    if (pipeline.repliesAreOverdue()) {
+      List.copyOf(unendedOfScripts).forEach(Batch::end); // Their messages have no deadline.
     }
   }
 
@@ -117,6 +129,8 @@ final class PublishOrder {
     /** Its messages on their way, and one more while it is due. */
     private int left = 1;
 
+    private boolean hasEnded;
+
     Batch(Unsent part, Consumer<Resp> onCount, Runnable onEnd) {
       rest = part.messages().iterator();
       isOfScript = part.reply() != null;
@@ -133,7 +147,9 @@ final class PublishOrder {
           message,
           count -> {
             hold(-bytes);
-            onCount.accept(count);
+            if (!hasEnded) {
+              onCount.accept(count);
+            }
             countOne();
             postWhatFits();
           });
@@ -141,6 +157,14 @@ final class PublishOrder {
 
     void countOne() {
       if (--left == 0) {
+        end();
+      }
+    }
+
+    void end() {
+      if (!hasEnded) {
+        hasEnded = true;
+        unendedOfScripts.remove(this);
         onEnd.run();
       }
     }
