@@ -9,11 +9,14 @@ public enum Stat {
   LIVE_BYTES(false, engine("liveBytes")),
   DISK_BYTES(false, engine("diskBytes")),
   DEBT_BYTES(false, engine("garbageBytes")),
+  INDEX_BYTES(false, engine("indexBytes")),
+  TOMBSTONES(false, engine("tombstones")),
   RUNS(false, engine("runs")),
   PARTITIONS_WHOLE(false, at("/whole")),
   PARTITIONS_BEHIND(
       false, stats -> stats.required("behind").valueStream().mapToDouble(JsonNode::asDouble).sum()),
   PARTITIONS_NOT_VOTING(false, at("/notVoting")),
+  PARTITIONS_UNSEALED(false, stats -> stats.path("unsealed").asDouble(0)),
   RESIDENT_BYTES(false, at("/kernel/residentBytes")),
 
   KERNEL_WRITTEN_BYTES(true, at("/kernel/writtenBytes")),
