@@ -13,6 +13,17 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} nodes are down, so some keys may have no quorum"}
+      # A node that service discovery has dropped has no `up` at all.
+      - alert: SteadytailNodeMissed
+        expr: max(steadytail_peers_silent) > 0 unless count(up{job="steadytail"} == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A node does not answer its peers, though no target is down"}
+      - alert: SteadytailNotSealed
+        expr: steadytail_partitions_unsealed > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} partitions on {{ $labels.instance }} would not survive another restart"}
       - alert: SteadytailDataLossDecision
         expr: steadytail_partitions{stage="waiting_for_operator"} > 0
         labels: {severity: critical}

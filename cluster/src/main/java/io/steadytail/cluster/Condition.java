@@ -167,6 +167,7 @@ final class Condition {
                   heldVersion.state(),
                   site.node().indexLimit(),
                   site.node().lacksLua(),
+                  shards.stream().mapToInt(ShardStatus::unsealed).sum(),
                   figures));
         };
     site.node().inspect(answer);

@@ -182,6 +182,7 @@ public final class Shard implements ShardReplicas, Receiver {
         sweep.whole,
         sweep.membersDigest,
         sweep.sealed,
+        sweep.unsealed,
         sweep.alone,
         sweep.contact,
         behind,

@@ -272,6 +272,7 @@ final class Diagnosis {
       String what = node.name() + " can't start Lua, so it refuses its Redis clients' scripts";
       warnings.add(new Problem(what, 0, null, "its log says why: mend that, or restart it"));
     }
+    warnings.addAll(Arrears.ofSeals(node, report));
     examineContact(node);
     examineSetAside(node);
     boolean starved = examineRoom(node, report);

@@ -191,6 +191,7 @@ public sealed interface Control extends Message {
    * @param indexLimit null from release 0.4.0
    * @param drainWaits whether no command claims that it may stop; null from release 0.5.0
    * @param lacksLua whether it can start no process for scripts; null from release 0.4.0
+   * @param unsealed the sum of its shards'; null from release 0.5.0
    * @param figures counters for people and benchmarks
    */
   record Report(
@@ -216,6 +217,7 @@ public sealed interface Control extends Message {
       VersionState versions,
       @JsonSetter(nulls = Nulls.SET) @Nullable IndexLimit indexLimit,
       @JsonSetter(nulls = Nulls.SET) @Nullable Boolean lacksLua,
+      @JsonSetter(nulls = Nulls.SET) @Nullable Integer unsealed,
       JsonNode figures)
       implements Control {}
 

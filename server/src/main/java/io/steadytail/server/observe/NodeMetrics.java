@@ -55,6 +55,12 @@ final class NodeMetrics {
     all.gauge("partitions_not_voting", "Partitions that abstain here", one(node.notVoting()));
     all.gauge("partitions_alone", "Partitions with no second node in reach", one(node.alone()));
     all.gauge(
+        "partitions_unsealed",
+        "Partitions that are late in going on without a silent node",
+        one(node.unsealed()));
+    all.gauge(
+        "peers_silent", "Nodes that share its keys and don't answer", one(node.silentPeers()));
+    all.gauge(
         "cannot_store", "1 while it steps aside", one(node.sickness() == Trouble.NONE ? 0 : 1));
     all.gauge("missing_keys", "Values that catch-up has yet to fetch", one(node.missingKeys()));
     Map<Labels, Number> lags = new HashMap<>();
