@@ -1,11 +1,13 @@
 package io.steadytail.scheduler;
 
 import io.steadytail.core.pace.Cost;
+import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.core.pace.Work;
 import io.steadytail.scheduler.SchedulerStats.Event;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,6 +28,7 @@ final class Controller {
 
   private final SchedulerSettings settings;
   private final List<Demand> shards = new ArrayList<>();
+  private final List<Map<Debt.Kind, Debt>> debts = new ArrayList<>();
   private final Tally window = new Tally();
   private final Tally total = new Tally();
   private final Pressure pressure = new Pressure();
@@ -81,6 +84,7 @@ final class Controller {
 
   synchronized int addShard() {
     shards.add(new Demand());
+    debts.add(new EnumMap<>(Debt.Kind.class));
     planner.plan(Demand.of(shards), shards.size());
     return shards.size() - 1;
   }
@@ -116,6 +120,10 @@ final class Controller {
     }
   }
 
+  synchronized void owe(int shard, Debt debt) {
+    debts.get(shard).put(debt.kind(), debt);
+  }
+
   synchronized void dropHedgesNow() {
     isServing = true;
     ladder.jumpToHedges();
@@ -136,7 +144,7 @@ final class Controller {
     Demand demand = Demand.of(shards);
     Reporter reporter = new Reporter(settings, demand, total, planner.ceilings(), device);
     String why = reporter.explain(ladder.step(), suffering, isHoldingCompaction(), planner);
-    return reporter.stats(ladder.step(), why);
+    return reporter.stats(ladder.step(), why, debts);
   }
 
   private void closeWindow(long lengthNanos) {

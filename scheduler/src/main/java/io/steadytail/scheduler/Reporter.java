@@ -1,5 +1,6 @@
 package io.steadytail.scheduler;
 
+import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Work;
 import io.steadytail.scheduler.SchedulerStats.Event;
 import io.steadytail.scheduler.SchedulerStats.WorkStats;
@@ -14,13 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** Puts the controller's state into figures and words. */
 record Reporter(
     SchedulerSettings settings, Demand demand, Tally total, Rates allowed, DeviceModel device) {
-  SchedulerStats stats(Shedding shedding, String explanation) {
+  SchedulerStats stats(Shedding shedding, String explanation, List<Map<Debt.Kind, Debt>> debts) {
     Map<Resource, Long> ceilings = each(Resource.class, r -> Math.round(allowed.get(r)));
     ceilings.values().removeIf(rate -> rate >= Buckets.UNLIMITED);
     return new SchedulerStats(
         shedding,
         explanation,
         each(Work.class, this::workStats),
+        each(Debt.Kind.class, kind -> sum(kind, debts)),
         ceilings,
         device.limits(false),
         each(Event.class, total::counted),
@@ -63,6 +65,11 @@ record Reporter(
         demand.urgency(work),
         demand.waitingSlices[work.ordinal()],
         each(Resource.class, resource -> total.used(work, resource)));
+  }
+
+  private static Debt sum(Debt.Kind kind, List<Map<Debt.Kind, Debt>> shards) {
+    Debt none = Debt.none(kind);
+    return shards.stream().map(shard -> shard.getOrDefault(kind, none)).reduce(none, Debt::and);
   }
 
   private static String words(Enum<?> constant) {

@@ -3,6 +3,7 @@ package io.steadytail.scheduler;
 import io.steadytail.core.Loop;
 import io.steadytail.core.Spell;
 import io.steadytail.core.pace.Cost;
+import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.core.pace.Work;
 
@@ -70,6 +71,12 @@ final class ShardPacer implements Pacer {
       demand.urgency[work.ordinal()] = clamped;
       keepTicking();
     }
+  }
+
+  @Override
+  public void owe(Debt debt) {
+    boolean held = debt.kind().isPaidBy(Work.COMPACTION) && isCompactionHeld();
+    controller.owe(index, held ? debt.allHeld() : debt);
   }
 
   @Override

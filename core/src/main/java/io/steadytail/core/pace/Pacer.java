@@ -20,6 +20,9 @@ public interface Pacer {
    */
   void reportDebt(Work work, double urgency);
 
+  /** States what the shard owes of one kind, in place of what it last stated. */
+  default void owe(Debt debt) {}
+
   /** Whether an experiment keeps compaction from running at all. */
   default boolean isCompactionHeld() {
     return false;
