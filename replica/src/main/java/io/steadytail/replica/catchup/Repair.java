@@ -151,9 +151,17 @@ public final class Repair {
     if (hurried) {
       return shard.now();
     }
-    return busy || comparing != null
-        ? shard.now() + shard.settings().repairInterval().toNanos() / 2
-        : dueNanos;
+    return isUnderWay() ? shard.now() + shard.settings().repairInterval().toNanos() / 2 : dueNanos;
+  }
+
+  /** Whether a round has begun and not ended. It may be waiting for its turn. */
+  public boolean isUnderWay() {
+    return busy || comparing != null;
+  }
+
+  /** How many rounds have ended. */
+  public int rounds() {
+    return rounds;
   }
 
   /** Someone waits for a round that starts after now. */
