@@ -42,7 +42,7 @@ public final class Replication {
     this.writes = writes;
     index = parts.index;
     entries = index.entries;
-    digests = new Digests(index);
+    digests = new Digests(parts);
   }
 
   /** Call it once the folder is recovered. */
@@ -53,6 +53,16 @@ public final class Replication {
   /** The end of durable history. */
   public Position head() {
     return parts.catalog.positionAt(parts.memtable.sequence());
+  }
+
+  /** Its sequence number, which unlike a position is not for other stores. */
+  public long headSequence() {
+    return parts.memtable.sequence();
+  }
+
+  /** Sets one at the head, for a listing that has got so far. The caller must close it. */
+  public FinishLine finishLine(int partition, long afterSequence) {
+    return new FinishLine(index, partition, afterSequence, headSequence());
   }
 
   /** Tells this opening of the store from every other. */
@@ -132,13 +142,15 @@ public final class Replication {
 
   private Changes page(long sequence, int limit, Predicate<IntPredicate> walk) {
     var found = new ArrayList<Entry>();
+    var room = new PageRoom(limit);
     long[] reached = {sequence};
     boolean last =
         walk.test(
             ref -> {
-              if (found.size() >= limit) {
+              if (room.isFull()) {
                 return false;
               }
+              room.take(entries.keyBytes(ref));
               reached[0] = entries.sequence(ref);
               return found.add(entries.entry(ref, entries.key(ref)));
             });

@@ -3,7 +3,6 @@ package io.steadytail.replica.catchup;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Digest;
 import io.steadytail.engine.Position;
-import io.steadytail.engine.Replication;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
@@ -38,9 +37,6 @@ public final class Repair {
   private final ShardContext shard;
   private final Map<Integer, Standing> lastShown;
   private final Map<Integer, Standing> lastPulled = new TreeMap<>();
-
-  /** By peer, the head of our own log at the start of the last pull that ended well. */
-  private final Map<Integer, Long> comparedUpTo = new TreeMap<>();
 
   /** The peers that were not pulled from while they were rebuilt. */
   private final Set<Integer> leftAlone = new TreeSet<>();
@@ -121,11 +117,8 @@ public final class Repair {
 
   /** Whether another round's changes will still fit in one digest with these. */
   private boolean hasFewChanges() {
-    return shard.store().replication().puts(partition.id) - putsAtFullRound < mostInDigest() / 2;
-  }
-
-  private int mostInDigest() {
-    return Source.PAGES_COMPARED * shard.settings().pageEntries();
+    return shard.store().replication().puts(partition.id) - putsAtFullRound
+        < Lister.mostCompared(shard) / 2;
   }
 
   private void pullInTurn(List<Integer> passedOver) {
@@ -240,23 +233,14 @@ public final class Repair {
   }
 
   private void pullChanges(int source, BooleanSupplier wanted, Runnable next) {
-    Replication own = shard.store().replication();
-    long head = own.head().sequence();
-    Digest held =
-        own.digests.ofChanges(
-            partition.id,
-            comparedUpTo.getOrDefault(source, head),
-            mostInDigest(),
-            shard.loop().random().nextLong());
     Consumer<@Nullable Standing> done =
         last -> {
           if (last != null && wanted.getAsBoolean()) {
-            comparedUpTo.put(source, head);
             noteHead(source, last);
           }
           next.run();
         };
-    new Pull(partition, source, Work.REPAIR, null, false, wanted, done).startHolding(held);
+    new Pull(partition, source, Work.REPAIR, null, false, wanted, done).startComparing();
   }
 
   /**
@@ -330,7 +314,7 @@ public final class Repair {
     void start() {
       for (int source : partition.sources()) {
         Peer peer = partition.peer(source);
-        if (peer != null && comparedUpTo.containsKey(source) && isInStepWith(source)) {
+        if (peer != null && lastPulled.containsKey(source) && isInStepWith(source)) {
           peer.sums.add(partition.id, partition::sum, equal -> hear(source, equal));
         } else {
           hear(source, false);

@@ -112,6 +112,7 @@ public final class TombstonePull {
       int source = left.getFirst();
       list(
           source,
+          new Bookmark(partition),
           last -> {
             if (last == null) {
               over.run();
@@ -139,16 +140,16 @@ public final class TombstonePull {
   }
 
   /**
-   * @param done gets the standing that came with the last page, or null if the pass failed
+   * @param done gets the source's standing at the head or finish line, or null if the pass failed
    */
-  private void list(int source, Consumer<@Nullable Standing> done) {
+  private void list(int source, Bookmark bookmark, Consumer<@Nullable Standing> done) {
     Position after = positions.getOrDefault(source, state.cursorInto(source).position());
     partition.call(
         source,
-        new Body.ListChanges(after, work(), Body.Purpose.PURGE),
+        bookmark.ask(after, work(), Body.Purpose.PURGE, null),
         answer -> {
           if (answer != null && answer.body() instanceof Body.Listing listing) {
-            store(source, answer.standing(), listing, done);
+            store(source, bookmark, answer.standing(), listing, done);
           } else {
             done.accept(null);
           }
@@ -156,7 +157,11 @@ public final class TombstonePull {
   }
 
   private void store(
-      int source, Standing shown, Body.Listing listing, Consumer<@Nullable Standing> done) {
+      int source,
+      Bookmark bookmark,
+      Standing shown,
+      Body.Listing listing,
+      Consumer<@Nullable Standing> done) {
     ItemSource from = new ItemSource.Copy(shown);
     if (!isWanted()
         || !partition.ingest.admits(from)
@@ -167,10 +172,13 @@ public final class TombstonePull {
     Runnable endPage =
         () -> {
           positions.put(source, listing.next());
-          if (listing.last()) {
-            done.accept(shown);
+          Bookmark.End end = bookmark.hear(shown, listing);
+          if (end == null) {
+            list(source, bookmark, done);
           } else {
-            list(source, done);
+            boolean counts =
+                listing.last() || partition.ingest.admits(new ItemSource.Copy(end.standing()));
+            done.accept(counts ? end.standing() : null);
           }
         };
     new RecordPull(

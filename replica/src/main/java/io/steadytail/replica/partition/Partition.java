@@ -71,6 +71,12 @@ public final class Partition {
   /** How far into each peer's history it has taken the deletes, past a cursor that is held up. */
   public final Map<Integer, Position> deletesTaken = new TreeMap<>();
 
+  /**
+   * By peer, the point in its own history that matches its cursor, from which its digests begin.
+   * Only speed rests on it.
+   */
+  public final Map<Integer, Long> comparedUpTo = new TreeMap<>();
+
   private final Consumer<PeerMessage> onAnswer;
   private final ReadStamp readStamp = new ReadStamp(this);
   private boolean whole;

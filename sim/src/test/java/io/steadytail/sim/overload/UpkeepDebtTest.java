@@ -53,9 +53,7 @@ class UpkeepDebtTest {
 
     assertThat(failures(calls)).isZero();
     assertThat(c.count(Event.REPAIR_KEYS_LISTED)).as("keys listed").isGreaterThan(KEYS);
-    KnownBug.expectFailure(
-        "has caught up", () -> assertThat(c.isWhole()).as("has caught up").isTrue());
-    cluster.world().await(c::isWhole);
+    assertThat(c.isWhole()).as("has caught up").isTrue();
   }
 
   /** See journal/bugs/busy-partition-never-catches-up.md. */
@@ -69,9 +67,7 @@ class UpkeepDebtTest {
     offer(RATE, 12, this::overwrite);
 
     assertThat(failures(calls)).isZero();
-    KnownBug.expectFailure(
-        "is sealed", () -> assertThat(a.isSealed() && b.isSealed()).as("is sealed").isTrue());
-    cluster.world().await(() -> a.isSealed() && b.isSealed());
+    assertThat(a.isSealed() && b.isSealed()).as("is sealed").isTrue();
   }
 
   /** See journal/bugs/purge-floods-the-log.md. */
@@ -110,7 +106,7 @@ class UpkeepDebtTest {
     // These expired over six eras ago, and four are promised.
     long old = calls.stream().limit(RATE * 4).filter(put -> holds(a, put.key())).count();
     assertThat(failures(calls)).isZero();
-    KnownBug.expectFailure("old keys", () -> assertThat(old).as("old keys").isZero());
+    assertThat(old).as("old keys").isZero();
   }
 
   /** See journal/bugs/busy-pair-seals-late.md. */
@@ -124,12 +120,7 @@ class UpkeepDebtTest {
     c.crash();
     cluster.world().runFor(Duration.ofSeconds(6));
 
-    List<Integer> inTime = List.of(sealed(a), sealed(b));
-    KnownBug.expectFailure(
-        "sealed partitions",
-        () -> assertThat(inTime).as("sealed partitions").containsOnly(PARTITIONS));
-    cluster.world().runFor(Duration.ofSeconds(20));
-    assertThat(List.of(sealed(a), sealed(b))).containsOnly(PARTITIONS);
+    assertThat(List.of(sealed(a), sealed(b))).as("sealed partitions").containsOnly(PARTITIONS);
   }
 
   /** See journal/bugs/full-disks-stop-deletes.md. */
