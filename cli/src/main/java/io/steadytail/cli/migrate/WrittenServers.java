@@ -1,11 +1,6 @@
 package io.steadytail.cli.migrate;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.steadytail.cli.CommandFailure;
-import io.steadytail.cli.data.Patience;
-import io.steadytail.client.Op;
-import io.steadytail.client.Sets;
 import io.steadytail.client.SteadytailClient;
 import java.util.List;
 import java.util.UUID;
@@ -18,16 +13,14 @@ import redis.clients.jedis.HostAndPort;
 final class WrittenServers {
   static final String NAME = Claim.NAME + ":written";
 
-  private static final byte[] KEY = NAME.getBytes(UTF_8);
-
   /** It names its follower, so that removing it never removes a successor's. */
   record Note(String follower, HostAndPort server, String process) {
-    private byte[] encode() {
-      return (follower + " " + server + " " + process).getBytes(UTF_8);
+    private String encode() {
+      return follower + " " + server + " " + process;
     }
 
-    private static Note decode(byte[] member) {
-      String[] words = new String(member, UTF_8).split(" ", 3);
+    private static Note decode(String line) {
+      String[] words = line.split(" ", 3);
       return new Note(words[0], HostAndPort.from(words[1]), words[2]);
     }
   }
@@ -36,12 +29,12 @@ final class WrittenServers {
   private final String cluster;
 
   private final String follower;
-  private final Patience patience;
+  private final Notes lines;
 
   WrittenServers(SteadytailClient client, String clusterId) {
     cluster = clusterId + "/";
     follower = cluster + UUID.randomUUID();
-    patience = new Patience(client);
+    lines = new Notes(client, NAME);
   }
 
   /** Such a follower checks its claim in the other cluster, so nothing here can end it. */
@@ -57,20 +50,14 @@ final class WrittenServers {
   }
 
   void add(HostAndPort server, String process) {
-    var _ = run(Sets.add(new Note(follower, server, process).encode()));
+    lines.add(new Note(follower, server, process).encode());
   }
 
   List<Note> read() {
-    return run(Sets.members()).stream().map(Note::decode).toList();
+    return lines.read().stream().map(Note::decode).toList();
   }
 
   void remove(List<Note> notes) {
-    for (Note note : notes) {
-      var _ = run(Sets.remove(note.encode()));
-    }
-  }
-
-  private <T> T run(Op<T> op) {
-    return patience.insist(() -> 0, client -> client.run(KEY, op));
+    notes.forEach(note -> lines.remove(note.encode()));
   }
 }
