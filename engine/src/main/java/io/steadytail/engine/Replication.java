@@ -275,9 +275,11 @@ public final class Replication {
   }
 
   /**
-   * How many of so many entries may be purged now. A run counts only once the removals before it
-   * are in the log. On a full disk it may hold the last blank file, so they must fit in the files
-   * that the log has in hand.
+   * How many of so many entries may be purged now. Clients' writes queue behind removals, so only
+   * about half a commit of those may wait for the log.
+   *
+   * <p>A run counts only once the removals before it are in the log. On a full disk it may hold the
+   * last blank file, so they must fit in the files that the log has in hand.
    */
   public int roomToPurge(int entries) {
     return writes.roomToRemove(entries);

@@ -39,6 +39,7 @@ final class Replica {
   private final Purge purge;
   private final Lapse lapse;
   private final ExpirySweep expiry;
+  private final Dues dues;
   private final Rest rest;
 
   /** What each holder last showed in this epoch. Any entry may be old, or from a past life. */
@@ -60,6 +61,7 @@ final class Replica {
     this.purge = new Purge(partition, lastShown);
     this.lapse = new Lapse(partition, repair.lastPulled());
     this.expiry = new ExpirySweep(partition);
+    this.dues = new Dues(partition, lastShown, repair, expiry, purge);
     this.rest = new Rest(partition, lastShown);
     partition.slots.pullWith(this::pullSoon);
   }
@@ -85,6 +87,7 @@ final class Replica {
       }
       repair.tick();
       expiry.tick();
+      dues.tick();
       if (!purge.isUrgent()) {
         rest.takeUntil(lapse.dueNanos(repair.dueNanos()));
       }
@@ -112,6 +115,7 @@ final class Replica {
     sealPull.cancel();
     repair.cancel();
     purge.cancel();
+    dues.clear();
     catchUp.restart();
   }
 

@@ -372,7 +372,7 @@ public final class Shard implements ShardReplicas, Receiver {
       fitness.tick(replicas);
       shard.peers().tick();
       pulses.tick(replicas);
-      shard.debt().tick();
+      shard.weighDebts();
       source.tick();
       healer.tick();
       Objects.requireNonNull(holdings).tick();

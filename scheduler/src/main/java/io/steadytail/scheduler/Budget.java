@@ -52,11 +52,15 @@ final class Budget {
     return grantedLately[work.ordinal()];
   }
 
-  /** Pays for a slice and returns zero, or says how long until it may be worth asking again. */
-  long request(Work work, Cost cost, boolean mayExceedFloor, long nowNanos) {
+  /**
+   * Pays for a slice and returns zero, or says how long until it may be worth asking again.
+   *
+   * @param aheadNanos how far ahead it may draw on its floor, since it can't ask again sooner
+   */
+  long request(Work work, Cost cost, boolean mayExceedFloor, long aheadNanos, long nowNanos) {
     refill(nowNanos);
     Buckets floor = floors[work.ordinal()];
-    long forFloor = floor.waitNanos(cost);
+    long forFloor = Math.max(0, floor.waitNanos(cost) - aheadNanos);
     Account account = isCopying(work) ? copying : upkeep;
     long forCeiling =
         mayExceedFloor
@@ -71,7 +75,7 @@ final class Budget {
       return wait;
     }
     for (Resource resource : Resource.ALL) {
-      double amount = (double) resource.in(cost);
+      double amount = resource.in(cost);
       floor.take(resource, forFloor == 0 ? amount : 0);
       scrub.take(resource, routineScrub ? amount : 0);
       granted[work.ordinal()].add(resource, amount);

@@ -90,7 +90,8 @@ final class Controller {
   }
 
   /** See {@link Budget#request}. */
-  synchronized long request(Work work, Cost cost, boolean diskIsSlow, long nowNanos) {
+  synchronized long request(
+      Work work, Cost cost, boolean diskIsSlow, long aheadNanos, long nowNanos) {
     if (work == Work.COMPACTION && isHoldingCompaction()) {
       return WINDOW_NANOS;
     }
@@ -98,7 +99,7 @@ final class Controller {
         settings.followsLatency()
             && !diskIsSlow
             && (ladder.step() == Shedding.NOTHING || !isServing);
-    return budget.request(work, cost, mayExceedFloor, nowNanos);
+    return budget.request(work, cost, mayExceedFloor, aheadNanos, nowNanos);
   }
 
   /** Takes what a shard has measured since its last tick. */

@@ -14,6 +14,9 @@ final class Demand {
   /** False while no client asks it to vote, as in a rebuild. Then nobody waits for its loop. */
   boolean isServing;
 
+  /** Whether it refuses writes because they outrun their upkeep. */
+  boolean isOutrun;
+
   double urgency(Work work) {
     return urgency[work.ordinal()];
   }
@@ -24,6 +27,7 @@ final class Demand {
     needed = other.needed;
     busyShare = other.busyShare;
     isServing = other.isServing;
+    isOutrun = other.isOutrun;
   }
 
   /** The demand of all these shards together. */
@@ -37,6 +41,7 @@ final class Demand {
       all.needed = all.needed.atLeast(shard.needed);
       all.busyShare = Math.max(all.busyShare, shard.busyShare);
       all.isServing |= shard.isServing;
+      all.isOutrun |= shard.isOutrun;
     }
     return all;
   }

@@ -33,7 +33,9 @@ record Reporter(
     String cause = suffering == null ? "" : " (" + words(suffering) + " is high)";
     return switch (shedding) {
       case READS -> "overloaded: refusing some reads" + cause;
-      case WRITES -> "overloaded: refusing some writes" + cause;
+      case WRITES ->
+          "overloaded: refusing some writes"
+              + (demand.isOutrun ? " (they outrun their upkeep)" : cause);
       case HEDGES -> "busy: hedges dropped, background work at its floor" + cause;
       case BACKGROUND -> "busy: background work at its floor" + cause;
       case NOTHING -> held ? "compaction is held on request" : explainPacing(suffering, planner);

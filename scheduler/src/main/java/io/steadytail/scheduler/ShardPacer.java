@@ -20,6 +20,7 @@ final class ShardPacer implements Pacer {
   private final int index;
   private final Tally tally = new Tally();
   private final Demand demand = new Demand();
+  private final ShardDebts debts = new ShardDebts();
   private final DiskMeter disk;
   private final SliceQueues slices;
   private final Admission admission;
@@ -40,8 +41,8 @@ final class ShardPacer implements Pacer {
     this.controller = controller;
     index = controller.addShard();
     disk = new DiskMeter(loop, controller, tally, this::keepTicking);
-    slices = new SliceQueues(loop, controller, disk, demand, tally);
-    admission = new Admission(controller, disk, demand, tally);
+    slices = new SliceQueues(loop, controller, disk, demand, debts, tally);
+    admission = new Admission(controller, disk, demand, debts, tally);
   }
 
   Loop loop() {
@@ -66,17 +67,24 @@ final class ShardPacer implements Pacer {
 
   @Override
   public void reportDebt(Work work, double urgency) {
-    double clamped = Math.clamp(urgency, 0, 1);
-    if (clamped != demand.urgency(work)) {
-      demand.urgency[work.ordinal()] = clamped;
-      keepTicking();
-    }
+    debts.report(work, urgency);
+    passOnUrgency(work);
   }
 
   @Override
   public void owe(Debt debt) {
     boolean held = debt.kind().isPaidBy(Work.COMPACTION) && isCompactionHeld();
-    controller.owe(index, held ? debt.allHeld() : debt);
+    Debt payable = held ? debt.allHeld() : debt;
+    controller.owe(index, payable);
+    debts.note(payable, loop.nowNanos());
+    Tally.WORKS.forEach(this::passOnUrgency);
+  }
+
+  private void passOnUrgency(Work work) {
+    if (debts.urgency(work) != demand.urgency(work)) {
+      demand.urgency[work.ordinal()] = debts.urgency(work);
+      keepTicking();
+    }
   }
 
   @Override
@@ -94,6 +102,12 @@ final class ShardPacer implements Pacer {
   public boolean admitWrite() {
     onRequest();
     return admission.admitWrite();
+  }
+
+  @Override
+  public boolean refusesForDebt() {
+    double share = admission.shareRefusedForDebt();
+    return share > 0 && loop.random().nextDouble() < share;
   }
 
   @Override

@@ -16,10 +16,10 @@ import java.util.List;
 public record Debt(
     Kind kind, long size, long ageNanos, double sizeShare, double ageShare, long held) {
   /** Work that keeps up owes less than this share. */
-  private static final double USUAL = 0.25;
+  public static final double USUAL_SHARE = 0.25;
 
   /** Work gets all that it can well before the bound, so that it seldom gets there. */
-  private static final double NEAR = 0.75;
+  private static final double NEAR_SHARE = 0.75;
 
   /** What is owed, and which work pays it. */
   public enum Kind {
@@ -48,6 +48,13 @@ public record Debt(
       return unit;
     }
 
+    /**
+     * The engine's debts also leap after a mass delete, so it weighs writes against them itself.
+     */
+    public boolean growsOnlyByWrites() {
+      return this != CLEANING && this != IMAGES;
+    }
+
     public boolean isPaidBy(Work work) {
       return paidBy.contains(work);
     }
@@ -64,7 +71,7 @@ public record Debt(
 
   /** From 0, while its work keeps up, to 1, where that work needs all that it can be given. */
   public double pressure() {
-    return Math.clamp((share() - USUAL) / (NEAR - USUAL), 0, 1);
+    return Math.clamp((share() - USUAL_SHARE) / (NEAR_SHARE - USUAL_SHARE), 0, 1);
   }
 
   /** The same debt, while no work can pay any of it. */

@@ -34,6 +34,11 @@ public interface Pacer {
   /** Whether to let a write pass its first step. */
   boolean admitWrite();
 
+  /** Whether to refuse a client's value, since writes outrun their upkeep. Deletes don't ask. */
+  default boolean refusesForDebt() {
+    return false;
+  }
+
   /**
    * Says that a bounded queue is too full to take a request. When this returns, the whole node
    * holds background work at its floor and drops hedges, so the request may be refused.

@@ -5,6 +5,7 @@ import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Completion;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.core.disk.DiskFile;
+import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.core.pace.Work;
 import java.io.IOException;
@@ -72,6 +73,14 @@ public final class Device {
 
   public void reportDebt(Work work, double urgency) {
     pacer.reportDebt(work, urgency);
+  }
+
+  public void owe(Debt debt) {
+    pacer.owe(debt);
+  }
+
+  public boolean refusesForDebt() {
+    return pacer.refusesForDebt();
   }
 
   public void reportFull() {

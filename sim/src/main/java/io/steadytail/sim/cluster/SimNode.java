@@ -20,6 +20,7 @@ import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus;
+import io.steadytail.scheduler.SchedulerStats;
 import io.steadytail.server.node.Lane;
 import io.steadytail.server.node.Node;
 import io.steadytail.server.node.NodeListener;
@@ -412,6 +413,11 @@ public final class SimNode {
   /** Since it last started. */
   public long cleanedBytes() {
     return engines().mapToLong(EngineStats::cleanedBytes).sum();
+  }
+
+  /** It must have started. */
+  public SchedulerStats schedulerStats() {
+    return requireNonNull(node).scheduler().stats();
   }
 
   Endpoint control() {

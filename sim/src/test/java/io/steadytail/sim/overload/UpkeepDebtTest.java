@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.Expiry;
+import io.steadytail.core.pace.Debt;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.sim.cluster.Blueprint;
@@ -92,7 +93,49 @@ class UpkeepDebtTest {
     }
     offer(50, 3, this::overwrite);
 
-    KnownBug.expectFailure("is busy", () -> assertThat(reasons()).isEmpty());
+    assertThat(reasons()).isEmpty();
+  }
+
+  /** Each round of repair waits for several long turns, however little it has to compare. */
+  @Test
+  void busyNodesWithManyPartitionsKeepTheirDebtsInBounds() throws Exception {
+    int rate = 50;
+    found(8 * PARTITIONS, scaledDown());
+    lengthenTurns(10);
+
+    offer(rate, 16, this::putBriefly);
+
+    assertThat(failures(calls)).isZero();
+    assertThat(a.schedulerStats().debts().values()).allMatch(debt -> debt.share() < 1);
+    assertThat(purged(a)).isGreaterThan(rate);
+  }
+
+  /** Each slice of a sweep waits for a commit. */
+  @Test
+  void aBusyPartitionOnSlowDisksSweepsAsFastAsItsKeysExpire() throws Exception {
+    found(1, ReplicaSettings.defaults());
+    slowDisks(15);
+
+    offer(2 * RATE, 40, this::putBriefly);
+
+    assertThat(failures(calls)).isZero();
+    assertThat(a.storeOf(0).stats().values()).as("keys of 15 s").isLessThan(2 * RATE * 15);
+  }
+
+  @Test
+  void upkeepThatWaitsForADeadNodeCountsAgainstNoBound() throws Exception {
+    found(1, scaledDown());
+    c.crash();
+
+    offer(RATE, 10, this::putBriefly);
+
+    assertThat(failures(calls)).isZero();
+    assertThat(debt(Debt.Kind.PURGE).held()).isGreaterThan(7 * RATE);
+    assertThat(a.schedulerStats().debts().values()).allMatch(debt -> debt.pressure() == 0);
+  }
+
+  private Debt debt(Debt.Kind kind) {
+    return a.schedulerStats().debts().get(kind);
   }
 
   /** See journal/bugs/busy-nodes-keep-expired-keys.md. */
