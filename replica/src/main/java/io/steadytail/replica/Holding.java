@@ -6,6 +6,7 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.partition.Doubt;
+import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Acceptance;
@@ -81,7 +82,7 @@ final class Holding {
       open();
     } else {
       state.markDamaged();
-      keepsCopy = Holdings.hasItems(shard.store(), id);
+      keepsCopy = Partition.hasItems(shard.store(), id);
     }
   }
 
@@ -410,7 +411,7 @@ final class Holding {
 
   private boolean mayHaveItems() {
     return replica == null
-        ? Holdings.hasItems(shard.store(), id)
+        ? Partition.hasItems(shard.store(), id)
         : replica.hasItems() || replica.partition.ingest.hasCopied();
   }
 
@@ -475,7 +476,7 @@ final class Holding {
 
   private boolean isLeftOut(Succession rules) {
     return rules.wasLeftOutOfLoss(shard.store().replication(), id, state.watermarks().loss())
-        && Holdings.hasItems(shard.store(), id);
+        && Partition.hasItems(shard.store(), id);
   }
 
   private void settleDoubts(Rivals rivals, boolean whole) {
@@ -560,7 +561,7 @@ final class Holding {
       if (replica == null && namesSelf(placement)) {
         Invariant.check(state.isBad(), "a copy that was out of the partition is known bad");
         keepsCopy = false;
-        if (Holdings.hasItems(shard.store(), id)) {
+        if (Partition.hasItems(shard.store(), id)) {
           state.markOldCopy();
         }
         open();

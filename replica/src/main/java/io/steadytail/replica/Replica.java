@@ -221,7 +221,7 @@ final class Replica {
   }
 
   boolean hasItems() {
-    return Holdings.hasItems(partition.shard.store(), partition.id) || partition.slots.haveBegun();
+    return partition.hasItems();
   }
 
   private void learnIncarnations(Standing peer, boolean withFences) {

@@ -150,7 +150,8 @@ final class Fencing {
             return;
           }
           Plan plan = new Plan(chosen.sources(), fence.rank(), false, setAside, chosen.trustees());
-          if (mayListAhead(plan)) {
+          if (mayWorkAhead(plan)) {
+            partition.ingest.noteReservedByAll(term);
             partition.incarnation.countStart();
             done.accept(new Reserved(plan));
           } else {
@@ -169,9 +170,8 @@ final class Fencing {
     partition.incarnation.noteFenced();
   }
 
-  private boolean mayListAhead(Plan plan) {
+  private boolean mayWorkAhead(Plan plan) {
     return plan.trustees().size() == 2
-        && !partition.state.isBad()
         && partition.shard.peers().clusterVersion() >= ClusterVersion.RELEASE_0_6;
   }
 

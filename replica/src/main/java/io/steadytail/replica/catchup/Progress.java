@@ -9,8 +9,7 @@ import io.steadytail.replica.catchup.Decision.Wait;
  * Copying ─▶ Copied
  *
  * Unfenced ─┬─▶ (ListingAhead) ─▶ Listing ─┬─▶ Fetching ─▶ Whole
- *           ├─▶ Sifting ───────────────────┤
- *           └──────────────────────────────┘
+ *           └─▶ (CopyingAhead) ─▶ (Sifting)┘
  * </pre>
  */
 sealed interface Progress {
@@ -25,6 +24,9 @@ sealed interface Progress {
 
   /** All have reserved its term, and it lists what it has missed so far before it opens that. */
   record ListingAhead(Plan plan) implements Progress {}
+
+  /** The same for a known-bad disk, which copies in bulk meanwhile. */
+  record CopyingAhead(Plan plan, long sinceNanos) implements Progress {}
 
   /** No vote of an earlier life can combine with a later one. */
   sealed interface UnderFence extends Progress {
@@ -57,14 +59,15 @@ sealed interface Progress {
         && !(this instanceof UnderFence next && next.plan().equals(fenced.plan()))) {
       return false;
     }
+    boolean opensTerm = last instanceof Unfenced || last instanceof CopyingAhead;
     return switch (this) {
       case Copying _ -> false;
       case Copied _ -> last instanceof Copying;
-      case Unfenced _, ListingAhead _, Sifting _ -> last instanceof Unfenced;
+      case Unfenced _, ListingAhead _, CopyingAhead _ -> last instanceof Unfenced;
+      case Sifting _ -> opensTerm;
       case Listing _ -> last instanceof Unfenced || last instanceof ListingAhead;
       case Fetching fetching ->
-          last instanceof Listing
-              || (!fetching.listed() && (last instanceof Unfenced || last instanceof Sifting));
+          last instanceof Listing || (!fetching.listed() && (opensTerm || last instanceof Sifting));
       case Whole _ -> last instanceof Fetching;
     };
   }

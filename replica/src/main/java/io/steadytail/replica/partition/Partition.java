@@ -6,7 +6,9 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Integrity;
 import io.steadytail.engine.Position;
+import io.steadytail.engine.Records;
 import io.steadytail.engine.Replication;
+import io.steadytail.engine.Store;
 import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Link;
@@ -133,6 +135,15 @@ public final class Partition {
         && !holdsEveryWrite()
         && starvedOf.stream()
             .anyMatch(node -> sources.contains(node) && !shard.peers().isRemoved(node));
+  }
+
+  public boolean hasItems() {
+    return hasItems(shard.store(), id) || slots.haveBegun();
+  }
+
+  public static boolean hasItems(Store store, int partition) {
+    Store.PartitionSize size = store.size(partition);
+    return size.values() + size.tombstones() + store.size(Records.of(partition)).values() > 0;
   }
 
   /** How many of its values and records are known to be unreadable. */

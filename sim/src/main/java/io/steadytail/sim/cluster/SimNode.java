@@ -372,7 +372,11 @@ public final class SimNode {
   }
 
   public boolean isSealed() {
-    return statuses().anyMatch(status -> status.sealed() > 0);
+    return sealedPartitions() > 0;
+  }
+
+  public int sealedPartitions() {
+    return statuses().mapToInt(ShardStatus::sealed).sum();
   }
 
   public int wholePartitions() {

@@ -73,6 +73,10 @@ abstract class Scene {
 
   /** One partition, whose replicas wait a whole second before they try again. */
   static Blueprint retryingEverySecond() {
+    return retryingEverySecond(Blueprint.onePartition().replica().eraInterval());
+  }
+
+  static Blueprint retryingEverySecond(Duration era) {
     Blueprint usual = Blueprint.onePartition();
     ReplicaSettings pace = usual.replica();
     return new Blueprint(
@@ -85,7 +89,7 @@ abstract class Scene {
             Duration.ofSeconds(1),
             pace.repairInterval(),
             pace.sealAfter(),
-            pace.eraInterval(),
+            era,
             pace.rescanInterval(),
             pace.pageEntries(),
             pace.missingKeysBudget(),
@@ -290,7 +294,9 @@ abstract class Scene {
   }
 
   Entry entryOn(SimNode node, String key) {
-    return node.storeOf(0).get(0, key.getBytes(StandardCharsets.ISO_8859_1));
+    byte[] bytes = key.getBytes(StandardCharsets.ISO_8859_1);
+    int partition = cluster.map().partitionOf(bytes);
+    return node.storeOf(partition).get(partition, bytes);
   }
 
   String valueOn(SimNode node, String key) {
