@@ -75,6 +75,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Cleaning on {{ $labels.instance }} is not keeping up"}
+      - alert: SteadytailUpkeepBehind
+        expr: steadytail_debt_share >= 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The debt of {{ $labels.kind }} on {{ $labels.instance }} is past its bound"}
       - alert: SteadytailLeaseRunningOut
         expr: steadytail_lease_seconds < 60
         for: 15s

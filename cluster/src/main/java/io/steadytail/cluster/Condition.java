@@ -168,6 +168,7 @@ final class Condition {
                   site.node().indexLimit(),
                   site.node().lacksLua(),
                   shards.stream().mapToInt(ShardStatus::unsealed).sum(),
+                  site.node().debts().stream().filter(debt -> debt.share() >= 1).toList(),
                   figures));
         };
     site.node().inspect(answer);

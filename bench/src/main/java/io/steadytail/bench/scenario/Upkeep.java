@@ -76,6 +76,8 @@ final class Upkeep implements Scenario {
           size + " level off", last <= LEVEL * middle, "%,.0f, then %,.0f".formatted(middle, last));
     }
     Steady.requireLevelDebt(stage, from, to);
+    double share = most(stage, Stat.DEBT_SHARE, from, to);
+    stage.verdict.atScale("every debt within its bound", share < 1, "%.2f".formatted(share));
   }
 
   /** The peak, since tombstones and files come and go in waves. */

@@ -11,6 +11,8 @@ public enum Stat {
   DEBT_BYTES(false, engine("garbageBytes")),
   INDEX_BYTES(false, engine("indexBytes")),
   TOMBSTONES(false, engine("tombstones")),
+  /** Of the bound that is nearest to being passed. */
+  DEBT_SHARE(false, Stat::debtShare),
   RUNS(false, engine("runs")),
   PARTITIONS_WHOLE(false, at("/whole")),
   PARTITIONS_BEHIND(
@@ -45,6 +47,18 @@ public enum Stat {
   Stat(boolean isCount, ToDoubleFunction<JsonNode> reader) {
     this.isCount = isCount;
     this.reader = reader;
+  }
+
+  private static double debtShare(JsonNode stats) {
+    return stats
+        .at("/scheduler/debts")
+        .valueStream()
+        .mapToDouble(
+            debt ->
+                Math.max(
+                    debt.required("sizeShare").asDouble(), debt.required("ageShare").asDouble()))
+        .max()
+        .orElse(0);
   }
 
   private static ToDoubleFunction<JsonNode> at(String pointer) {

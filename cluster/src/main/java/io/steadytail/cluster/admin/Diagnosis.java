@@ -272,7 +272,9 @@ final class Diagnosis {
       String what = node.name() + " can't start Lua, so it refuses its Redis clients' scripts";
       warnings.add(new Problem(what, 0, null, "its log says why: mend that, or restart it"));
     }
-    warnings.addAll(Arrears.ofSeals(node, report));
+    Arrears arrears = Arrears.of(node, report);
+    problems.addAll(arrears.problems());
+    warnings.addAll(arrears.warnings());
     examineContact(node);
     examineSetAside(node);
     boolean starved = examineRoom(node, report);

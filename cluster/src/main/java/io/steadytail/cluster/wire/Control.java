@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.microraft.model.message.RaftMessage;
 import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.cluster.lease.LeaseReport;
+import io.steadytail.core.pace.Debt;
 import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
@@ -192,6 +193,7 @@ public sealed interface Control extends Message {
    * @param drainWaits whether no command claims that it may stop; null from release 0.5.0
    * @param lacksLua whether it can start no process for scripts; null from release 0.4.0
    * @param unsealed the sum of its shards'; null from release 0.5.0
+   * @param overdue its debts that are past their bounds; null from release 0.5.0
    * @param figures counters for people and benchmarks
    */
   record Report(
@@ -218,6 +220,7 @@ public sealed interface Control extends Message {
       @JsonSetter(nulls = Nulls.SET) @Nullable IndexLimit indexLimit,
       @JsonSetter(nulls = Nulls.SET) @Nullable Boolean lacksLua,
       @JsonSetter(nulls = Nulls.SET) @Nullable Integer unsealed,
+      @JsonSetter(nulls = Nulls.SET) @Nullable List<Debt> overdue,
       JsonNode figures)
       implements Control {}
 

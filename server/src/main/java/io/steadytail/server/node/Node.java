@@ -12,6 +12,7 @@ import io.steadytail.cluster.wire.ControlCodec;
 import io.steadytail.cluster.wire.IndexLimit;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Loop;
+import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.MemoryBudget;
@@ -34,6 +35,7 @@ import io.steadytail.replica.peer.Lease;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.scheduler.Scheduler;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -373,6 +375,11 @@ public final class Node {
     @Override
     public boolean lacksLua() {
       return settings.replica().interpreter().isBroken();
+    }
+
+    @Override
+    public Collection<Debt> debts() {
+      return scheduler.stats().debts().values();
     }
 
     @Override

@@ -3,12 +3,14 @@ package io.steadytail.server.observe;
 import static io.steadytail.server.observe.Snapshots.by;
 import static io.steadytail.server.observe.Snapshots.one;
 import static io.steadytail.server.observe.Snapshots.word;
+import static java.util.stream.Collectors.toMap;
 
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.Trouble;
@@ -95,6 +97,10 @@ final class NodeMetrics {
         "0 nothing, 1 background work above its floor, 2 hedges, 3 writes, 4 reads",
         one(stats.shedding().ordinal()));
     all.gauge("urgency", "How pressing work is, from 0 to 1", byWork(stats, w -> w.urgency()));
+    all.gauge("debt", "Upkeep that is owed, in keys or bytes", byKind(stats, Debt::size));
+    all.gauge("debt_seconds", "How long it has been due", byKind(stats, d -> d.ageNanos() / 1e9));
+    all.gauge("debt_share", "Of its nearer bound, on the worst shard", byKind(stats, Debt::share));
+    all.gauge("debt_held", "What waits for a peer or an operator", byKind(stats, Debt::held));
     all.gauge(
         "ceiling", "What background work may use in a second", by("resource", stats.ceilings()));
     all.gauge("device_limit", "What the disk sustains in a second", by("resource", stats.limits()));
@@ -127,6 +133,10 @@ final class NodeMetrics {
 
   private Map<Labels, Number> sum(ToLongFunction<EngineStats> figure) {
     return one(node.engines().stream().mapToLong(figure).sum());
+  }
+
+  private static Map<Labels, Number> byKind(SchedulerStats stats, Function<Debt, Number> figure) {
+    return by("kind", stats.debts().values().stream().collect(toMap(Debt::kind, figure)));
   }
 
   private static Map<Labels, Number> byWork(

@@ -2,6 +2,7 @@ package io.steadytail.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
@@ -40,6 +41,22 @@ class ArrearsTest {
       centre.runFor(1);
       assertThat(centre.status().warnings()).noneMatch(ArrearsTest::isOfASeal);
     }
+  }
+
+  @Test
+  void aClusterWhoseRepairIsPastItsBoundIsNotHealthy() {
+    centre.network.addFilter(
+        (_, _, message, _) ->
+            !(message instanceof PeerMessage.Sums
+                || (message instanceof PeerMessage.Exchange call
+                    && call.body() instanceof Body.Listing)));
+
+    ClusterStatus late = centre.await(status -> !status.healthy());
+
+    assertThat(late.problems())
+        .extracting(Problem::what)
+        .isNotEmpty()
+        .allMatch(what -> what.contains("is behind with comparing its copies"));
   }
 
   private static boolean isOfASeal(Problem warning) {
