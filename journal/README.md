@@ -563,7 +563,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A busy partition never seals, and a restarted node never catches up with it (open)](bugs/busy-partition-never-catches-up.md)
 - [Every node works for every move, and more in a larger cluster (open)](bugs/every-node-works-for-every-move.md)
 - [A disk that another program has filled counts as healthy, on and off (open)](bugs/full-disk-flaps.md)
-- [Full disks refuse every delete while an image is written (open)](bugs/full-disks-stop-deletes.md)
+- [Full disks refused every delete while an image was written](bugs/full-disks-stop-deletes.md)
 - [`import` misses the zeros that a failed `BITFIELD` adds (open)](bugs/import-misses-a-failed-bitfield.md)
 - [`rejoin` could not be run again after an interruption, and `switch` then gave a false time](bugs/interrupted-standby-commands.md)
 - [After an update of the JDK, a node can't start Lua's process again (open)](bugs/jdk-update-stops-scripts.md)

@@ -15,6 +15,7 @@ import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.log.HighWater;
 import io.steadytail.engine.log.LogReplay;
 import io.steadytail.engine.log.Segment;
+import io.steadytail.engine.log.SegmentSupply.Leftover;
 import io.steadytail.engine.runs.RunLoader;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -44,7 +45,7 @@ final class Recovery {
   /** A dense store has tens of thousands of files. */
   private static final int OPENED_AT_ONCE = 16;
 
-  private record Found(DiskFile file, @Nullable Label label) {}
+  private record Found(DiskFile file, long sizeBytes, @Nullable Label label) {}
 
   private final Map<String, Found> unclaimed = new TreeMap<>();
   private final Set<Label> labels = new HashSet<>();
@@ -107,7 +108,7 @@ final class Recovery {
                   if (ManifestFiles.isCopy(name)) {
                     device.close(file);
                   } else {
-                    unclaimed.put(name, new Found(file, label));
+                    unclaimed.put(name, new Found(file, file.sizeBytes(), label));
                   }
                   checkNextLabel(left, then);
                 }),
@@ -159,11 +160,11 @@ final class Recovery {
     var segment = new Segment(info, file);
     if (found != null && !info.hot()) {
       // One that was still growing is short. Being suspect, it is emptied and never recycled.
-      segment.cutTo(found.file.sizeBytes());
+      segment.cutTo(found.sizeBytes);
     }
     if (found == null
         || found.label == null
-        || found.file.sizeBytes() < (long) info.sectors() * Sectors.BYTES) {
+        || found.sizeBytes < (long) info.sectors() * Sectors.BYTES) {
       segment.markSuspect();
     }
     parts.segments.add(segment);
@@ -217,7 +218,7 @@ final class Recovery {
       catalog.save(this::finish);
     } else {
       // On a full disk, only the files that were the reserve have room for the image.
-      List<String> reserve = parts.space.isNearlyFull() ? takeLeftovers() : List.of();
+      List<Leftover> reserve = parts.space.isNearlyFull() ? takeLeftovers() : List.of();
       parts.supply.adoptAll(reserve, () -> parts.runs.startOver(this::finish));
     }
   }
@@ -255,7 +256,7 @@ final class Recovery {
   }
 
   /** The files that the manifest doesn't list, and that may be used again. */
-  private List<String> takeLeftovers() {
+  private List<Leftover> takeLeftovers() {
     // Without its manifest, nothing says that another store's file is not needed (R11).
     int unlisted = unclaimed.size();
     unclaimed.values().removeIf(this::isAnotherStores);
@@ -264,14 +265,14 @@ final class Recovery {
           "{} data files belong to a store whose manifest is lost. They are left unused.",
           unlisted - unclaimed.size());
     }
-    var leftovers = new ArrayList<String>();
+    var leftovers = new ArrayList<Leftover>();
     unclaimed.forEach(
         (name, found) -> {
           // Without a journal, a rename that was cut off can leave one file under two names.
           if (found.label != null && sharedLabels.contains(found.label)) {
             device.delete(name);
           } else {
-            leftovers.add(name);
+            leftovers.add(new Leftover(name, found.sizeBytes));
           }
         });
     unclaimed.clear();

@@ -67,6 +67,13 @@ public final class Device {
     return new Pace(Work.COMPACTION, paced(Work.FOREGROUND).gate());
   }
 
+  /**
+   * Steps that writes are about to wait for. Each lets only the requests that have arrived pass.
+   */
+  public Pace hurried() {
+    return new Pace(Work.COMPACTION, (_, step) -> after(0, step));
+  }
+
   public void reportDebt(double urgency) {
     pacer.reportDebt(Work.COMPACTION, urgency);
   }

@@ -1,5 +1,6 @@
 package io.steadytail.engine.runs;
 
+import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.format.Catalog;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +97,9 @@ public final class Runs {
     boolean standsAlone = count >= 2 && before < catalog.runs.getLast().sequence();
     newest = standsAlone ? new Interval(before, edits) : null;
     flushedStates = memtable.copyOfStates();
+    long first = count == 0 ? 0 : catalog.runs.getFirst().sequence();
+    imageRuns =
+        (int) Math.max(1, catalog.runs.stream().takeWhile(run -> run.sequence() == first).count());
   }
 
   public void replayed(long bytes) {
@@ -182,7 +187,7 @@ public final class Runs {
     flush(
         () -> new RunContents(index, interval.edits, interval.afterSequence, sequence),
         last == null ? List.of() : List.of(catalog.runs.getLast()),
-        0,
+        null,
         runs -> newest = runs.size() == 1 ? interval : null,
         done);
   }
@@ -193,18 +198,22 @@ public final class Runs {
     newest = null;
     var states = memtable.copyOfStates();
     long sequence = memtable.sequence();
+    var image = new Image(device, supply, space);
     flush(
         () -> RunContents.image(index, states, sequence),
         List.copyOf(catalog.runs),
-        space.imageFileBytes(),
+        image,
         runs -> imageRuns = runs.size(),
-        countingImage(done));
+        () -> {
+          image.end();
+          done.run();
+        });
   }
 
   private void flush(
       Supplier<RunContents> contents,
       List<Run> replaced,
-      long expectedBytes,
+      @Nullable Image image,
       Consumer<List<Run>> listed,
       Runnable done) {
     flushing = true;
@@ -214,8 +223,8 @@ public final class Runs {
     var states = memtable.copyOfStates();
     write(
         contents,
-        device.pressing(),
-        expectedBytes,
+        new Pace(Work.COMPACTION, this::stepOfFlush),
+        image,
         runs -> {
           device.counters.flushedBytes += sizeOf(runs);
           catalog.runs.removeAll(replaced);
@@ -234,16 +243,34 @@ public final class Runs {
         });
   }
 
+  /** On a tight disk, the log gets its files back only by a flush. */
+  private void stepOfFlush(Cost cost, Runnable step) {
+    (supply.roomForDeletes() <= 0 ? device.hurried() : device.pressing()).step(cost, step);
+  }
+
   public void mergeIfDue() {
-    boolean due = hasDamaged() || (catalog.runs.size() > imageRuns && mergePressure() >= 1);
+    boolean due =
+        hasDamaged()
+            || (catalog.runs.size() > imageRuns && mergePressure() >= 1)
+            || flushesHoldHalfTheRoom();
     // On a tight disk, a flush that is under way may yet take the files that were counted on.
     boolean fits = !(flushing && space.isTight()) && due && supply.holdsImage();
     if (merging || replacing || !fits || catalog.runs.isEmpty()) {
       return;
     }
     merging = true;
-    replaceAll(
-        space.isFull() ? device.pressing() : device.paced(Work.COMPACTION), () -> merging = false);
+    replaceAll(Image::pace, () -> merging = false);
+  }
+
+  /** Deletes need the other half while the merge lasts. The last run may be nearly empty. */
+  private boolean flushesHoldHalfTheRoom() {
+    long fileBytes = space.segmentBytes();
+    return catalog.runs.size() > imageRuns + 1
+        && catalog.runs.stream()
+                .skip(imageRuns)
+                .mapToLong(run -> Math.max(run.sizeBytes(), fileBytes))
+                .sum()
+            >= supply.roomForDeletes();
   }
 
   /** Makes what recovery could read the whole of the store, so that no later one reads more. */
@@ -251,7 +278,8 @@ public final class Runs {
     catalog.checkpoint = log.checkpoint(memtable.sequence());
     loaded();
     flushedLogBytes = 0;
-    replaceAll(Pace.atOnce(Work.FOREGROUND), done);
+    damaged.addAll(catalog.runs);
+    replaceAll(_ -> Pace.atOnce(Work.FOREGROUND), done);
   }
 
   /** How many runs in a row could not be written. Each is tried until it is. */
@@ -259,16 +287,16 @@ public final class Runs {
     return failedWrites;
   }
 
-  private void replaceAll(Pace pace, Runnable done) {
+  private void replaceAll(Function<Image, Pace> pace, Runnable done) {
     List<Run> replaced = List.copyOf(catalog.runs);
-    Runnable end = countingImage(done);
+    var image = new Image(device, supply, space);
     newest = null;
     Map<Integer, byte[]> states = flushedStates;
     long sequence = catalog.checkpoint.sequence();
     write(
         () -> RunContents.image(index, states, sequence),
-        pace,
-        space.imageFileBytes(),
+        pace.apply(image),
+        image,
         runs -> {
           device.counters.mergedBytes += sizeOf(runs);
           catalog.runs.subList(0, replaced.size()).clear();
@@ -277,38 +305,30 @@ public final class Runs {
           catalog.save(
               () -> {
                 replaced.forEach(this::release);
-                end.run();
+                image.end();
+                done.run();
               });
         });
   }
 
-  private Runnable countingImage(Runnable done) {
-    supply.countImage(1);
-    return () -> {
-      supply.countImage(-1);
-      done.run();
-    };
-  }
-
   /** The saved manifest must no longer list it. */
   private void release(Run run) {
-    damaged.remove(run);
-    supply.release(run.name());
+    supply.release(run, !damaged.remove(run));
   }
 
   /**
    * Tries until it succeeds. A run shows removals early, so it counts only once they are durable.
    *
-   * @param expectedBytes chooses among the blank files
+   * @param image null for a flush of changes
    */
   private void write(
-      Supplier<RunContents> contents, Pace pace, long expectedBytes, Consumer<List<Run>> done) {
+      Supplier<RunContents> contents, Pace pace, @Nullable Image image, Consumer<List<Run>> done) {
     supply.countRun(1);
     var written = new ArrayList<Run>();
     writeRest(
         contents.get(),
         pace,
-        expectedBytes,
+        image,
         written,
         whole -> {
           supply.countRun(-1);
@@ -317,8 +337,10 @@ public final class Runs {
             log.whenRemovalsDurable(() -> done.accept(written));
           } else {
             written.forEach(this::release);
-            device.after(
-                settings.tickNanos() / 2, () -> write(contents, pace, expectedBytes, done));
+            if (image != null) {
+              image.gaveBack();
+            }
+            device.after(settings.tickNanos() / 2, () -> write(contents, pace, image, done));
           }
         });
   }
@@ -326,7 +348,7 @@ public final class Runs {
   private void writeRest(
       RunContents contents,
       Pace pace,
-      long expectedBytes,
+      @Nullable Image image,
       List<Run> written,
       Consumer<Boolean> done) {
     int blockSectors = Math.max(4096, settings.sliceBytes() / 2) / Sectors.BYTES;
@@ -340,16 +362,24 @@ public final class Runs {
             run -> {
               if (run != null) {
                 written.add(run);
+                if (image != null) {
+                  image.wrote(run);
+                }
               }
               if (run == null || contents.isDone()) {
                 done.accept(run != null);
               } else {
-                writeRest(contents, pace, expectedBytes - run.sizeBytes(), written, done);
+                writeRest(contents, pace, image, written, done);
               }
             });
     supply.lendIfTight(
         writer.fileName(),
-        Math.max(0, expectedBytes),
-        lentBytes -> writer.start(lentBytes == 0 ? MAX_FILE_BYTES : lentBytes));
+        image == null ? 0 : Math.max(0, image.expectedBytes - sizeOf(written)),
+        lentBytes -> {
+          if (image != null) {
+            image.borrowed(lentBytes);
+          }
+          writer.start(lentBytes == 0 ? MAX_FILE_BYTES : lentBytes);
+        });
   }
 }

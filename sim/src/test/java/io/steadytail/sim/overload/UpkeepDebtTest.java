@@ -185,7 +185,7 @@ class UpkeepDebtTest {
     offer(2000, keys / 2000, i -> client.delete(longKey(i - keys), TIMEOUT, NOTHING));
 
     assertThat(calls.subList(keys, keys + 1000)).allMatch(call -> call.result() == Result.OK);
-    KnownBug.expectFailure("is busy", () -> assertThat(reasons()).isEmpty());
+    assertThat(reasons()).isEmpty();
   }
 
   private int sealed(SimNode node) {
