@@ -126,6 +126,10 @@ final class Budget {
   }
 
   private boolean isCopying(Work work) {
+    return isCopying(work, scrubIsAwaited);
+  }
+
+  static boolean isCopying(Work work, boolean scrubIsAwaited) {
     return work == Work.REPAIR || work == Work.REBALANCE || (work == Work.SCRUB && scrubIsAwaited);
   }
 

@@ -91,13 +91,13 @@ final class Controller {
 
   /** See {@link Budget#request}. */
   synchronized long request(
-      Work work, Cost cost, boolean diskIsSlow, long aheadNanos, long nowNanos) {
+      Work work, Cost cost, boolean onlyAtFloor, long aheadNanos, long nowNanos) {
     if (work == Work.COMPACTION && isHoldingCompaction()) {
       return WINDOW_NANOS;
     }
     boolean mayExceedFloor =
         settings.followsLatency()
-            && !diskIsSlow
+            && !onlyAtFloor
             && (ladder.step() == Shedding.NOTHING || !isServing);
     return budget.request(work, cost, mayExceedFloor, aheadNanos, nowNanos);
   }

@@ -8,23 +8,12 @@ import java.util.List;
  *
  * <p>Compaction can wait, and yields to every slow window. On a busy machine a fifth of them are
  * slow whatever runs, and that would hold copying at its floor while copies are at risk. So copying
- * takes the loops' idle time, and yields only to its own {@link AddedDelay}: at once on the disk,
+ * takes each loop's {@link IdleTime}, and yields only to its own {@link AddedDelay}: at once on the disk,
  * and elsewhere if it lasts.
  */
 final class CopyPace {
-  /** At 0.8 a rebuild is nearly twice as quick, but misses the read objective. */
-  private static final double BUSY_SHARE = 0.6;
-
-  /** Where nobody waits for the loops, the rest is for the compilers, the collector and I/O. */
-  private static final double UNWATCHED_BUSY_SHARE = 0.9;
-
   /** Below this, the loops have time for a backup's bursts. */
   private static final double IDLE_SHARE = 0.5;
-
-  /** What its slices keep of busy loops at full urgency. All that they cause takes far more. */
-  private static final double MOST_OWED_SHARE = 0.02;
-
-  private static final double EASING = 0.95;
 
   /** In a window: 15 MB/s becomes 450 MB/s in four seconds. */
   private static final double GROWTH = 1.09;
@@ -47,14 +36,8 @@ final class CopyPace {
     }
     blamed = ((blamed << 1) | (added ? 1 : 0)) & 0xff;
     boolean lasts = added && Integer.bitCount(blamed) >= 4;
-    double urgency = Math.max(demand.urgency(Work.REPAIR), demand.urgency(Work.REBALANCE));
-    boolean hasItsShare =
-        spent.get(Resource.CPU_NANOS) >= MOST_OWED_SHARE * urgency * urgency * shards * 1e9;
     if ((addedOnDisk && Pressure.isDiskSlow(window)) || (lasts && demand.isServing)) {
       ceiling.adjust(spent, true, shards);
-    } else if (demand.busyShare > (demand.isServing ? BUSY_SHARE : UNWATCHED_BUSY_SHARE)
-        && hasItsShare) {
-      ceiling.ease(spent, EASING, shards);
     } else if (added && demand.isServing) {
       // It may be chance. If it is a queue, growing while that is found out would multiply it.
       return;

@@ -29,6 +29,11 @@ final class SliceQueues {
   /** Rates change every window, so a long wait is worth working out again. */
   private static final long LONGEST_PAUSE_NANOS = Controller.WINDOW_NANOS / 4;
 
+  /** Copying above its floor starts so much in a turn, which is a quarter of a millisecond's work. */
+  private static final long SPARE_BYTES = 128 << 10;
+
+  private static final long SPARE_PAUSE_NANOS = 2 * TURN_NANOS;
+
   /** From here on, writes may soon be waiting for compaction. */
   private static final double PRESSING = 0.8;
 
@@ -62,6 +67,8 @@ final class SliceQueues {
   private final CompactionPause pause = new CompactionPause();
   private final GivingWay givingWay = new GivingWay();
   private final Runnable turn = this::turn;
+  private final IdleTime idleTime;
+  private long spareBytes;
   private int waiting;
   private long added;
   private boolean inTurn;
@@ -83,6 +90,7 @@ final class SliceQueues {
     this.demand = demand;
     this.debts = debts;
     this.tally = tally;
+    idleTime = new IdleTime(loop);
     Tally.WORKS.forEach(work -> queues.add(new Lines()));
     mostUrgentFirst =
         Comparator.<Work>comparingDouble(
@@ -131,6 +139,7 @@ final class SliceQueues {
     long lateNanos = startNanos - timerDueNanos;
     pause.onTimer(lateNanos);
     givesWay = givingWay.holds(lateNanos, startNanos) && demand.isServing;
+    spareBytes = !demand.isServing ? Long.MAX_VALUE : idleTime.isLeft(startNanos) ? SPARE_BYTES : 0;
     long nowNanos = startNanos;
     long waitNanos = 0;
     for (int i = 0;
@@ -207,9 +216,11 @@ final class SliceQueues {
 
   private long runIfPaid(
       Work work, ArrayDeque<Slice> line, boolean diskIsSlow, long aheadNanos, long nowNanos) {
-    long waitNanos =
-        controller.request(work, line.element().cost, diskIsSlow, aheadNanos, nowNanos);
+    Cost cost = line.element().cost;
+    boolean lacksTime = spareBytes <= 0 && Budget.isCopying(work, demand.urgency(Work.SCRUB) > 0);
+    long waitNanos = controller.request(work, cost, diskIsSlow || lacksTime, aheadNanos, nowNanos);
     if (waitNanos == 0) {
+      spareBytes -= Math.max(cost.readBytes(), cost.networkBytes());
       waiting--;
       demand.waitingSlices[work.ordinal()]--;
       line.remove().task.run();
@@ -219,6 +230,6 @@ final class SliceQueues {
         pause.afterSlice(endNanos - nowNanos, demand.urgency(work), endNanos);
       }
     }
-    return waitNanos;
+    return lacksTime ? Math.min(waitNanos, SPARE_PAUSE_NANOS) : waitNanos;
   }
 }
