@@ -34,20 +34,6 @@ final class Ceiling {
     return scale.get(resource) * Floors.fullFloor(resource, shards);
   }
 
-  void unlimit() {
-    Resource.ALL.forEach(resource -> scale.set(resource, resource == Resource.CPU_NANOS ? 4 : 60));
-  }
-
-  /** Lowers what is in use a little. */
-  void ease(Rates spent, double factor, int shards) {
-    for (Resource resource : Resource.ALL) {
-      double now = scale.get(resource);
-      if (spent.get(resource) >= IN_USE / 2 * get(resource, shards) || now > RESTING) {
-        scale.set(resource, Math.max(LEAST, factor * now));
-      }
-    }
-  }
-
   void adjust(Rates spent, boolean suffering, int shards) {
     adjust(spent, suffering, IN_USE, shards);
   }

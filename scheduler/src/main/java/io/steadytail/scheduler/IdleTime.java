@@ -30,6 +30,6 @@ final class IdleTime {
     busyShare +=
         ((double) (workedNanos - before) - busyShare * (double) elapsedNanos)
             / Math.max(MEMORY_NANOS, (double) elapsedNanos);
-    return busyShare < io.steadytail.core.PaceTrial.share / 100.0;
+    return busyShare < MOST_BUSY;
   }
 }

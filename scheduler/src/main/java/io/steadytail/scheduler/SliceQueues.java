@@ -139,7 +139,7 @@ final class SliceQueues {
     long lateNanos = startNanos - timerDueNanos;
     pause.onTimer(lateNanos);
     givesWay = givingWay.holds(lateNanos, startNanos) && demand.isServing;
-    spareBytes = !demand.isServing || io.steadytail.core.PaceTrial.share == 0 ? Long.MAX_VALUE : idleTime.isLeft(startNanos) ? SPARE_BYTES : 0;
+    spareBytes = !demand.isServing ? Long.MAX_VALUE : idleTime.isLeft(startNanos) ? SPARE_BYTES : 0;
     long nowNanos = startNanos;
     long waitNanos = 0;
     for (int i = 0;
@@ -218,11 +218,7 @@ final class SliceQueues {
       Work work, ArrayDeque<Slice> line, boolean diskIsSlow, long aheadNanos, long nowNanos) {
     Cost cost = line.element().cost;
     boolean lacksTime = spareBytes <= 0 && Budget.isCopying(work, demand.urgency(Work.SCRUB) > 0);
-    boolean slow = diskIsSlow && !(work == Work.REPAIR && io.steadytail.core.PaceTrial.disk == 0);
-    long waitNanos = controller.request(work, cost, slow || lacksTime, aheadNanos, nowNanos);
-    if (work == Work.REPAIR && waitNanos > 0) {
-      io.steadytail.core.PaceTrial.COUNTS[slow ? 0 : lacksTime ? 1 : 2] += lacksTime ? Math.min(waitNanos, SPARE_PAUSE_NANOS) : slow ? Math.min(waitNanos, 2_500_000) : Math.min(waitNanos, 25_000_000);
-    }
+    long waitNanos = controller.request(work, cost, diskIsSlow || lacksTime, aheadNanos, nowNanos);
     if (waitNanos == 0) {
       spareBytes -= Math.max(cost.readBytes(), cost.networkBytes());
       waiting--;

@@ -51,12 +51,6 @@ final class Rebuild implements Scenario {
         "%.1f s in the new process; the other two used %.2f cores, and %.2f before"
             .formatted(cpuSeconds(stage, true), sourcesCpu / (whole - killed), calmCpu / killed));
     long failed = stage.between(killed, stage.pass(stage.time(10, 4, 1))).failedReads();
-    var line = new StringBuilder("SEC " + stage.options.name + " +" + (fetched.length - seconds) + ":");
-    for (int i = Math.max(1, (int) (fetched.length - seconds) - 3); i < fetched.length; i += 1 + (int) seconds / 24) {
-      var reads = stage.between(killed + i - 1, killed + i).of(io.steadytail.bench.result.Kind.READ);
-      line.append(" %.0f/%.1f".formatted((fetched[i] - fetched[i - 1]) / 1e6, reads.p99Millis()));
-    }
-    System.out.println(line);
     stage.verdict.always("no failed read", failed == 0, "" + failed);
   }
 

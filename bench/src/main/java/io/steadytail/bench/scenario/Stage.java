@@ -55,7 +55,6 @@ public final class Stage implements AutoCloseable {
   Stage(RunOptions options, Plan plan, Site site, String runName)
       throws IOException, InterruptedException {
     this.options = options;
-    java.nio.file.Files.writeString(io.steadytail.core.PaceTrial.FILE, "" + options.name);
     this.plan = plan;
     this.site = site;
     rig = site.rig;

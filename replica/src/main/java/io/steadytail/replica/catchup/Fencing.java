@@ -171,7 +171,7 @@ final class Fencing {
   }
 
   private boolean mayWorkAhead(Plan plan) {
-    return plan.trustees().size() == 2 && (io.steadytail.core.PaceTrial.ahead == 1 || !partition.state.isBad())
+    return plan.trustees().size() == 2
         && partition.shard.peers().clusterVersion() >= ClusterVersion.RELEASE_0_6;
   }
 
