@@ -35,17 +35,22 @@ final class Ceiling {
   }
 
   void adjust(Rates spent, boolean suffering, int shards) {
-    adjust(spent, suffering, IN_USE, shards);
+    adjust(spent, suffering, IN_USE, usualGrowth, shards);
   }
 
   /** For work that waits for other things between its bursts, and so can never use all of it. */
   void allowBursts(Rates spent, int shards) {
-    adjust(spent, false, IN_USE_BY_BURSTS, shards);
+    adjust(spent, false, IN_USE_BY_BURSTS, usualGrowth, shards);
   }
 
-  private void adjust(Rates spent, boolean suffering, double inUse, int shards) {
+  /** Twice as fast, like TCP's slow start. What is in use is an average, which then trails more. */
+  void seekLimit(Rates spent, int shards) {
+    adjust(spent, false, IN_USE * IN_USE, usualGrowth * usualGrowth, shards);
+  }
+
+  private void adjust(Rates spent, boolean suffering, double inUse, double fastest, int shards) {
     waryWindows = suffering ? WARY_WINDOWS : Math.max(0, waryWindows - 1);
-    double growth = waryWindows > 0 ? 1 + WARY_SHARE_OF_GROWTH * (usualGrowth - 1) : usualGrowth;
+    double growth = waryWindows > 0 ? 1 + WARY_SHARE_OF_GROWTH * (usualGrowth - 1) : fastest;
     for (Resource resource : Resource.ALL) {
       double unit = Floors.fullFloor(resource, shards);
       double now = scale.get(resource);

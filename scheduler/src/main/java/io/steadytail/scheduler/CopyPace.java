@@ -4,12 +4,12 @@ import io.steadytail.core.pace.Work;
 import java.util.List;
 
 /**
- * Moves the ceiling on copying, between nodes or from the log into an empty cache.
+ * Moves the ceiling on copying, between nodes or from the log into an empty cache. It guards the
+ * disk and the network. Each loop guards itself, by its {@link IdleTime}.
  *
  * <p>Compaction can wait, and yields to every slow window. On a busy machine a fifth of them are
  * slow whatever runs, and that would hold copying at its floor while copies are at risk. So copying
- * takes each loop's {@link IdleTime}, and yields only to its own {@link AddedDelay}: at once on the disk,
- * and elsewhere if it lasts.
+ * yields only to its own {@link AddedDelay}, if that lasts or the disk stalls.
  */
 final class CopyPace {
   /** Below this, the loops have time for a backup's bursts. */
@@ -18,34 +18,44 @@ final class CopyPace {
   /** In a window: 15 MB/s becomes 450 MB/s in four seconds. */
   private static final double GROWTH = 1.09;
 
+  /** For so long after it has had to yield, a limit is known to be near. */
+  private static final int WINDOWS_REMEMBERED = 600;
+
   final Ceiling ceiling = new Ceiling(GROWTH);
 
   private final List<AddedDelay> delays = Wait.ALL.stream().map(AddedDelay::new).toList();
-
-  /** A bit for each of the last eight windows, set if copying added delay in it. */
-  private int blamed;
+  private int windowsNearLimit;
 
   void adjust(Tally window, Rates spent, Demand demand, boolean atFloor, int shards) {
     boolean added = false;
-    boolean addedOnDisk = false;
+    boolean yields = false;
     for (Wait wait : Wait.ALL) {
-      if (delays.get(wait.ordinal()).observe(window, atFloor)) {
+      AddedDelay delay = delays.get(wait.ordinal());
+      boolean onDisk = wait == Wait.DISK_READ || wait == Wait.DISK_WRITE;
+      // Nobody waits for the loops of a node that serves no client.
+      if (delay.observe(window, atFloor)
+          && (demand.isServing || (onDisk && Pressure.isDiskSlow(window)))) {
         added = true;
-        addedOnDisk |= wait == Wait.DISK_READ || wait == Wait.DISK_WRITE;
+        yields |= delay.lasts() || (onDisk && hasStalled(window));
       }
     }
-    blamed = ((blamed << 1) | (added ? 1 : 0)) & 0xff;
-    boolean lasts = added && Integer.bitCount(blamed) >= 4;
-    if ((addedOnDisk && Pressure.isDiskSlow(window)) || (lasts && demand.isServing)) {
+    windowsNearLimit = yields && !atFloor ? WINDOWS_REMEMBERED : Math.max(0, windowsNearLimit - 1);
+    if (yields) {
       ceiling.adjust(spent, true, shards);
-    } else if (added && demand.isServing) {
+    } else if (added) {
       // It may be chance. If it is a queue, growing while that is found out would multiply it.
       return;
     } else if (demand.busyShare < IDLE_SHARE
         && demand.urgency(Work.REBALANCE) > demand.urgency(Work.REPAIR)) {
       ceiling.allowBursts(spent, shards);
+    } else if (windowsNearLimit == 0) {
+      ceiling.seekLimit(spent, shards);
     } else {
       ceiling.adjust(spent, false, shards);
     }
+  }
+
+  private static boolean hasStalled(Tally window) {
+    return window.hasStalled(Direction.READ) || window.hasStalled(Direction.WRITE);
   }
 }
