@@ -35,22 +35,17 @@ final class Ceiling {
   }
 
   void adjust(Rates spent, boolean suffering, int shards) {
-    adjust(spent, suffering, IN_USE, usualGrowth, shards);
+    adjust(spent, suffering, IN_USE, shards);
   }
 
   /** For work that waits for other things between its bursts, and so can never use all of it. */
   void allowBursts(Rates spent, int shards) {
-    adjust(spent, false, IN_USE_BY_BURSTS, usualGrowth, shards);
+    adjust(spent, false, IN_USE_BY_BURSTS, shards);
   }
 
-  /** Twice as fast, like TCP's slow start. What is in use is an average, which then trails more. */
-  void seekLimit(Rates spent, int shards) {
-    adjust(spent, false, IN_USE * IN_USE, usualGrowth * usualGrowth, shards);
-  }
-
-  private void adjust(Rates spent, boolean suffering, double inUse, double fastest, int shards) {
+  private void adjust(Rates spent, boolean suffering, double inUse, int shards) {
     waryWindows = suffering ? WARY_WINDOWS : Math.max(0, waryWindows - 1);
-    double growth = waryWindows > 0 ? 1 + WARY_SHARE_OF_GROWTH * (usualGrowth - 1) : fastest;
+    double growth = waryWindows > 0 ? 1 + WARY_SHARE_OF_GROWTH * (usualGrowth - 1) : usualGrowth;
     for (Resource resource : Resource.ALL) {
       double unit = Floors.fullFloor(resource, shards);
       double now = scale.get(resource);

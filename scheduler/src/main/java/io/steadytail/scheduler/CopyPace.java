@@ -9,7 +9,7 @@ import java.util.List;
  *
  * <p>Compaction can wait, and yields to every slow window. On a busy machine a fifth of them are
  * slow whatever runs, and that would hold copying at its floor while copies are at risk. So copying
- * yields only to its own {@link AddedDelay}, if that lasts or the disk stalls.
+ * yields only to its own {@link AddedDelay}, if that lasts or may come from a cap on the disk.
  */
 final class CopyPace {
   /** Below this, the loops have time for a backup's bursts. */
@@ -18,13 +18,9 @@ final class CopyPace {
   /** In a window: 15 MB/s becomes 450 MB/s in four seconds. */
   private static final double GROWTH = 1.09;
 
-  /** For so long after it has had to yield, a limit is known to be near. */
-  private static final int WINDOWS_REMEMBERED = 600;
-
   final Ceiling ceiling = new Ceiling(GROWTH);
 
   private final List<AddedDelay> delays = Wait.ALL.stream().map(AddedDelay::new).toList();
-  private int windowsNearLimit;
 
   void adjust(Tally window, Rates spent, Demand demand, boolean atFloor, int shards) {
     boolean added = false;
@@ -36,10 +32,9 @@ final class CopyPace {
       if (delay.observe(window, atFloor)
           && (demand.isServing || (onDisk && Pressure.isDiskSlow(window)))) {
         added = true;
-        yields |= delay.lasts() || (onDisk && hasStalled(window));
+        yields |= delay.lasts() || (onDisk && mayBeACap(window, spent));
       }
     }
-    windowsNearLimit = yields && !atFloor ? WINDOWS_REMEMBERED : Math.max(0, windowsNearLimit - 1);
     if (yields) {
       ceiling.adjust(spent, true, shards);
     } else if (added) {
@@ -48,14 +43,16 @@ final class CopyPace {
     } else if (demand.busyShare < IDLE_SHARE
         && demand.urgency(Work.REBALANCE) > demand.urgency(Work.REPAIR)) {
       ceiling.allowBursts(spent, shards);
-    } else if (windowsNearLimit == 0) {
-      ceiling.seekLimit(spent, shards);
     } else {
       ceiling.adjust(spent, false, shards);
     }
   }
 
-  private static boolean hasStalled(Tally window) {
-    return window.hasStalled(Direction.READ) || window.hasStalled(Direction.WRITE);
+  /** A few of the clients' reads wait behind large ones on any disk. Small ones hold none up. */
+  private static boolean mayBeACap(Tally window, Rates spent) {
+    boolean readsAreLarge =
+        spent.get(Resource.READ_BYTES) > DeviceModel.LARGE_OP_BYTES * spent.get(Resource.READ_OPS);
+    boolean hasStalled = window.hasStalled(Direction.READ) || window.hasStalled(Direction.WRITE);
+    return Pressure.isDiskSlow(window) && (hasStalled || !readsAreLarge);
   }
 }

@@ -29,7 +29,9 @@ final class SliceQueues {
   /** Rates change every window, so a long wait is worth working out again. */
   private static final long LONGEST_PAUSE_NANOS = Controller.WINDOW_NANOS / 4;
 
-  /** Copying above its floor starts so much in a turn, which is a quarter of a millisecond's work. */
+  /**
+   * Copying above its floor starts so much in a turn, which is a quarter of a millisecond's work.
+   */
   private static final long SPARE_BYTES = 128 << 10;
 
   private static final long SPARE_PAUSE_NANOS = 2 * TURN_NANOS;
