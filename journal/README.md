@@ -129,6 +129,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Pacing copies by idle time](copy-pace.md)
 - [Several fetches for each round trip](fetch-window.md)
 - [Pacing copies by the delay that they add](added-delay.md)
+- [Rebuilding under the seal, in idle moments](rebuild-pace.md)
 - [Holding each background read to the disk's limit](read-limit.md)
 - [Repair by digests](repair-digests.md)
 - [Skipping rounds of repair on equal sums](repair-sums.md)
