@@ -29,9 +29,7 @@ final class SliceQueues {
   /** Rates change every window, so a long wait is worth working out again. */
   private static final long LONGEST_PAUSE_NANOS = Controller.WINDOW_NANOS / 4;
 
-  /**
-   * Copying above its floor starts so much in a turn, which is a quarter of a millisecond's work.
-   */
+  /** Copying above its floor starts so much in a turn. Half a millisecond's work follows. */
   private static final long SPARE_BYTES = 128 << 10;
 
   private static final long SPARE_PAUSE_NANOS = 2 * TURN_NANOS;
@@ -219,10 +217,11 @@ final class SliceQueues {
   private long runIfPaid(
       Work work, ArrayDeque<Slice> line, boolean diskIsSlow, long aheadNanos, long nowNanos) {
     Cost cost = line.element().cost;
-    boolean lacksTime = spareBytes <= 0 && Budget.isCopying(work, demand.urgency(Work.SCRUB) > 0);
+    boolean copies = Budget.isCopying(work, demand.urgency(Work.SCRUB) > 0);
+    boolean lacksTime = copies && spareBytes <= 0;
     long waitNanos = controller.request(work, cost, diskIsSlow || lacksTime, aheadNanos, nowNanos);
     if (waitNanos == 0) {
-      spareBytes -= Math.max(cost.readBytes(), cost.networkBytes());
+      spareBytes -= copies ? Math.max(cost.readBytes(), cost.networkBytes()) : 0;
       waiting--;
       demand.waitingSlices[work.ordinal()]--;
       line.remove().task.run();
