@@ -583,5 +583,5 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A node that vanishes from service discovery raises no alert (open)](bugs/vanished-node-raises-no-alert.md)
 - [`COPY` of a collection that had shrunk got no answer](bugs/copy-of-a-trimmed-collection-gets-no-answer.md)
 - [A node never caught up on a collection that had shrunk](bugs/trimmed-collections-never-catch-up.md)
-- [A disk that was given up brought back its map (partly open)](bugs/given-up-disk-brings-back-its-map.md)
+- [A disk that was given up brought back its map](bugs/given-up-disk-brings-back-its-map.md)
 - [No script ran where `/proc` is read-only](bugs/read-only-proc-stops-scripts.md)

@@ -14,6 +14,7 @@ import io.steadytail.core.Release;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.map.Follow;
+import io.steadytail.protocol.map.MapHistory;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.Contact;
@@ -136,7 +137,7 @@ final class Condition {
 
   /** The shards answer after they have seen this version, and after they opened if they had. */
   private void report(JsonNode figures, Consumer<Report> to) {
-    long version = maps.current().version();
+    MapHistory history = maps.current().history();
     boolean wasStarted = started;
     Consumer<List<ShardStatus>> answer =
         shards -> {
@@ -145,7 +146,8 @@ final class Condition {
               new Report(
                   maps.identity().id(),
                   Release.VERSION,
-                  version,
+                  history.version(),
+                  history,
                   wasStarted,
                   wasStarted || maps.identity().hasLatestDisk()
                       ? null

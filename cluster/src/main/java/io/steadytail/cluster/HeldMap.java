@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.steadytail.cluster.join.Identity;
 import io.steadytail.cluster.join.SpareMap;
+import io.steadytail.cluster.wire.Control;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
@@ -33,6 +34,7 @@ final class HeldMap {
   private final SpareMap spare;
   private final MapFeed feed;
   private final Consumer<ClusterMap> onChange;
+  private final Runnable onLeftBehind;
   private Identity identity;
   private ClusterMap saved;
   private boolean unsaved;
@@ -52,13 +54,15 @@ final class HeldMap {
       SavedFile<Identity> file,
       SpareMap spare,
       Identity identity,
-      Consumer<ClusterMap> onChange) {
+      Consumer<ClusterMap> onChange,
+      Runnable onLeftBehind) {
     this.loop = loop;
     this.file = file;
     this.spare = spare;
     this.identity = identity;
     saved = identity.map();
     this.onChange = onChange;
+    this.onLeftBehind = onLeftBehind;
     feed = new MapFeed(loop);
     feed.publish(identity.map());
     spare.keep(identity.map());
@@ -80,12 +84,15 @@ final class HeldMap {
   void offer(ClusterMap map) {
     if (identity.mayAdopt(map)) {
       replace(map);
+    } else if (identity.isLeftBehindBy(map)) {
+      onLeftBehind.run();
     }
   }
 
   private void replace(ClusterMap map) {
     boolean urgent =
         !map.members().equals(current().members())
+            || !map.isOnBranchOf(current())
             || Generation.of(map.version()) != Generation.of(current().version());
     identity = identity.withMap(map);
     rivals.clear();
@@ -152,7 +159,9 @@ final class HeldMap {
   }
 
   void onDelta(Link link, MapDelta delta) {
-    if (delta.advances(current())) {
+    if (delta.history().hasPartedFrom(current().history())) {
+      askWhoServes(link);
+    } else if (delta.advances(current())) {
       ClusterMap next = delta.applyTo(current());
       // The sender may have meant it for a forked map that we have since left.
       if (delta.placements().values().stream()
@@ -162,6 +171,11 @@ final class HeldMap {
     } else if (delta.to() > current().version() && delta.from() != MapDelta.NOTHING) {
       link.send(position());
     }
+  }
+
+  /** For a node whose map has parted from this one. Its answer may make this node give way. */
+  void askWhoServes(Link link) {
+    link.send(new Control.Recall(position().digest()));
   }
 
   void serve(Link link, Follow follow) {

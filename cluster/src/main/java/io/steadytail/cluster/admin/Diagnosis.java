@@ -84,9 +84,12 @@ final class Diagnosis {
       moving += placement.phase() == Phase.STABLE ? 0 : 1;
       swapped += placement.phase() == Phase.SWAPPED ? 1 : 0;
     }
+    examineParting();
     examineLeases();
     examineLosses();
-    census.map.members().values().forEach(this::examine);
+    census.map.members().values().stream()
+        .filter(node -> !census.parted.containsKey(node.id()))
+        .forEach(this::examine);
     if (swapped > 0) {
       problems.add(
           new Problem("a move is handing over, with two voters", swapped, null, BY_ITSELF));
@@ -130,6 +133,14 @@ final class Diagnosis {
         census.map.members().values().stream().sorted(BY_NAME).map(this::nodeStatus).toList());
   }
 
+  private void examineParting() {
+    if (!census.parted.isEmpty()) {
+      String what =
+          "another history of the cluster runs on " + census.names(census.parted.keySet(), ", ");
+      problems.add(new Problem(what, 0, null, advice.onParting()));
+    }
+  }
+
   /** Nodes lose their leases together and for one cause, so they are one problem. */
   private void examineLeases() {
     List<Integer> without =
@@ -145,6 +156,9 @@ final class Diagnosis {
   }
 
   private String remedyForNoLease() {
+    if (!census.parted.isEmpty()) {
+      return advice.onParting();
+    }
     IntPredicate runs = census.reports::containsKey;
     IntPredicate numbered =
         node -> requireNonNull(census.reports.get(node)).unnumberedMillis() == null;

@@ -66,6 +66,9 @@ public final class Leader {
   private int movesLeft = -1;
   private boolean retired;
 
+  /** One branch does for all the folders of a restore, and the next restore ends this term. */
+  private boolean hasBranched;
+
   /** Until then some node may hold a map that the log has forgotten, so nothing is changed. */
   private boolean heardEveryone;
 
@@ -175,7 +178,8 @@ public final class Leader {
             attendance.silentMillis(Attendance.DOWN_AFTER),
             movesLeft,
             verdict.brake(),
-            replacement.graceMillis());
+            replacement.graceMillis(),
+            map.history());
     List<Integer> others = nodes.stream().filter(node -> node != self).toList();
     Roll roll = new Roll(map.clusterId(), attendance.call(nodes), others, outlook);
     settlement.onRoll(map, roll.round());
@@ -214,7 +218,7 @@ public final class Leader {
     if (token != null && token != map.header().lastLossToken()) {
       LOG.warn("An operator is accepting a loss");
       MapDelta delta = MapDelta.next(map, List.of(), new TreeMap<>());
-      log.propose(delta.withHeader(map.header().countingLoss(token)));
+      log.propose(branching(delta.withHeader(map.header().countingLoss(token))));
       return;
     }
     String name = naming.decide(map);
@@ -225,6 +229,7 @@ public final class Leader {
       return;
     }
     List<Member> members = disks.decide(map);
+    boolean branches = !hasBranched && members.stream().anyMatch(disks::isForced);
     if (members.isEmpty() && ticks >= 2) {
       members = roster.decide(map, log.seats());
     }
@@ -261,7 +266,13 @@ public final class Leader {
       }
       delta = delta.withHeader(delta.header().withMargin(margin));
       Steps.check(map, delta, settlements.keySet());
-      log.propose(delta);
+      log.propose(branches ? branching(delta) : delta);
     }
+  }
+
+  /** The folders may be old, and a disk that was given up may come back with a later map (R11). */
+  private MapDelta branching(MapDelta delta) {
+    hasBranched = true;
+    return delta.branching(loop.random().nextLong() | 1, loop.wallMillis());
   }
 }

@@ -57,7 +57,7 @@ public final class Node {
   private final List<ShardLane> shards = new ArrayList<>();
   private @Nullable ControlLane controlLane;
   private Lease lease = Lease.NONE;
-  private volatile boolean copied;
+  private volatile Provenance provenance = Provenance.OWN;
   private volatile IndexLimit indexLimit = IndexLimit.SETTING;
   private volatile int id = Member.NONE;
   private volatile @Nullable ClusterMap map;
@@ -96,7 +96,7 @@ public final class Node {
 
   /** Call it before the start, to say whether the shards' folders may be old copies (R4). */
   public void noteProvenance(Provenance files) {
-    copied = files.isCopy();
+    provenance = files;
     shards.forEach(shard -> shard.noteProvenance(files));
   }
 
@@ -212,7 +212,7 @@ public final class Node {
                 firstShard.loop(),
                 firstShard.disk(),
                 shards.getFirst()::readFormat,
-                copied),
+                provenance),
             self,
             settings.seeds(),
             settings.cluster(),

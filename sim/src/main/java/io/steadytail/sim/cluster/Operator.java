@@ -306,7 +306,12 @@ public final class Operator {
   }
 
   public AdminClient admin() {
-    return new AdminClient(loop, network, cluster.seeds());
+    return adminOf(cluster.members());
+  }
+
+  /** With seeds that the map in use may have removed. */
+  public AdminClient adminOf(List<SimNode> seeds) {
+    return new AdminClient(loop, network, seeds.stream().map(SimNode::control).toList());
   }
 
   private String nameOf(SimNode node) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.cluster.join.Doorman;
+import io.steadytail.cluster.join.PartedMaps;
 import io.steadytail.cluster.lease.LeaseTerms;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Invariant;
@@ -201,6 +202,11 @@ public final class SimNode {
   public void destroy() {
     cutPower();
     destroyed = true;
+  }
+
+  /** It was taken for destroyed, but can start after all. */
+  public void turnUp() {
+    destroyed = false;
   }
 
   /** See {@link SimLoop#assumeNoQueue}. It holds until the node next starts. */
@@ -519,7 +525,9 @@ public final class SimNode {
       cluster.releases().onFailure(SimNode.this, reason);
       crash();
       // The map may forget the removal, but the node won't.
-      destroyed |= reason.equals(Doorman.removedMessage(name));
+      destroyed |=
+          reason.equals(Doorman.removedMessage(name))
+              || reason.equals(PartedMaps.leftBehindMessage(name));
       if (!isRetired()) {
         cluster.coverage().count("node: stopped itself, and was started again");
         cluster.world().schedule(SUPERVISOR_DELAY.toNanos(), SimNode.this::start);

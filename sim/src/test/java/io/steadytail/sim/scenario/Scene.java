@@ -340,7 +340,7 @@ abstract class Scene {
     return answerTo(cluster.operator().admin().objectionsToStopping(node.name()));
   }
 
-  private <T> T answerTo(CompletableFuture<T> question) {
+  <T> T answerTo(CompletableFuture<T> question) {
     await(question::isDone);
     return question.join();
   }
