@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -30,13 +31,18 @@ final class IoThreads {
   private final ThreadPoolExecutor reads;
   private final ThreadPoolExecutor writes;
   private final ThreadPoolExecutor background;
+  private volatile Runnable onWriterStart = () -> {};
   private volatile boolean closed;
 
   IoThreads(Loop loop, String name) {
     this.loop = loop;
-    reads = pool(name + "-read-", 8);
-    writes = pool(name + "-write-", 1);
-    background = pool(name + "-background-", 4);
+    reads = pool(name + "-read-", 8, () -> {});
+    writes = pool(name + "-write-", 1, () -> onWriterStart.run());
+    background = pool(name + "-background-", 4, () -> {});
+  }
+
+  void startWritersWith(Runnable first) {
+    onWriterStart = first;
   }
 
   <T> void read(Work work, Call<T> call, Completion<T> done) {
@@ -107,7 +113,8 @@ final class IoThreads {
     }
   }
 
-  private static ThreadPoolExecutor pool(String name, int threads) {
+  private static ThreadPoolExecutor pool(String name, int threads, Runnable onStart) {
+    ThreadFactory named = Thread.ofPlatform().name(name, 0).daemon().factory();
     var pool =
         new ThreadPoolExecutor(
             threads,
@@ -115,7 +122,12 @@ final class IoThreads {
             IDLE_SECONDS,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MAX_QUEUED),
-            Thread.ofPlatform().name(name, 0).daemon().factory());
+            work ->
+                named.newThread(
+                    () -> {
+                      onStart.run();
+                      work.run();
+                    }));
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

@@ -190,6 +190,11 @@ public final class LiveNode {
     var _ = closed.await(1, TimeUnit.SECONDS);
   }
 
+  /** See {@link FileDisk#startCommitThreadsWith}. */
+  void startCommitThreadsWith(Runnable first) {
+    disks.forEach(disk -> disk.startCommitThreadsWith(first));
+  }
+
   /** Frees its threads, sockets and files. To its peers that is a crash. */
   public void discard() {
     stopListening();

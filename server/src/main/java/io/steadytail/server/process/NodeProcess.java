@@ -102,6 +102,7 @@ public final class NodeProcess {
             new Progress(shards, memory));
     node = live.node();
     List<Lane> lanes = live.lanes();
+    live.startCommitThreadsWith(Cores.unpinning(shards));
     cores = Cores.deal(lanes.stream().map(Lane::loop).toList());
     node.noteIndexLimit(memory.indexLimit(MemoryPlan.askedBy(config), shards));
     live.listen(address, config.addresses().shardPortStep());
