@@ -7,7 +7,7 @@ From the first value until whole, 2.6 GB still average only about 150 MB/s, sinc
 |---|---|
 | An empty disk copies before it opens its term | At about the same pace, read p99 by the second fell from between 10 and 16 ms to between 3.9 and 4.3 |
 | Each loop copies in its own idle moments, not until the busiest is 60% busy | With the first change, 108 MB/s overall, and every window met the objective. An earlier run with neither gave under 30 |
-| A convoy yields only to delay that lasts | 124 MB/s overall against 108, with an earlier form of the rule. With no yielding at all, 153 |
+| A convoy yields only to delay that lasts | 124 MB/s overall against 108, with an earlier form of the rule. With no yielding at all, 153. The final rule has run only on models |
 | A convoy ends at the head that its first rider met | Not measured by itself. It bounds the ride of a busy partition |
 
 ## The limit
@@ -64,8 +64,9 @@ Behind a convoy's reads, one window in ten had 2% of the clients' reads over 2 m
 | What lost | Why |
 |---|---|
 | Twice the growth until the first cut, like TCP's slow start ("Double copying's growth until it first has to yield") | On a model of the Slice's disk, the worst window's read p999 was 30 to 36 ms in each of eight seeds, against 9 to 15 |
-| No quick cut for small reads either | On that model 5 seeds of 24 missed a window, against none. With the quick cut, one did |
+| No quick cut for small reads either | On that model 5 seeds of 24 missed a window, against none. With the quick cut, each seed has the same tail as before |
 | A cut after two slow windows in a row, or a cut of a tenth for each | No better than none, in eight seeds |
+| Compaction's slices count towards a turn's 128 KiB | No worse over 24 seeds, but it changed which of them miss in `ReadLimitTest`'s bursts. Nine do either way, when a limit is tested during a burst. Two cures for that gained nothing: ending the test at a stall in a burst, and raising the limit on reads less |
 | Shipping from every shard of each source | Not built. It halves a loop's load, but reads each log twice |
 
 **The cost** is at a cap on bytes that a convoy meets for the first time. On the model its worst p999 is 19.5 ms on average, against 18, and 10 seeds of 24 miss one window, against 7.

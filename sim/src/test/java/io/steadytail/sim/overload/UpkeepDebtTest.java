@@ -16,7 +16,6 @@ import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

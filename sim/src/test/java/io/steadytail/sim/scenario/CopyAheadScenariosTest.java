@@ -7,6 +7,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.Standing;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.history.Operation;
 import java.time.Duration;
@@ -114,10 +115,15 @@ class CopyAheadScenariosTest extends Scene {
   @Scenario
   void aCopyThatDragsOnLetsPurgesGoOn() {
     Gate shipments = startCUpToItsShipments();
-    // Listings of tombstones pass.
     stop(Gate.body(Body.Items.class)).to(c);
     delete(KEY);
+    List<Standing> shown = new ArrayList<>();
+    stop(Gate.exchange(call -> call.from() == c.id() && !shown.add(call.standing())));
 
+    // Three eras, and less than a call lasts. A copy that failed would open the terms too.
+    pass(9_200);
+
+    assertThat(shown).anyMatch(standing -> standing.presence().fenced());
     await(() -> entryOn(a, KEY) == null && entryOn(b, KEY) == null);
     shipments.lift();
   }
