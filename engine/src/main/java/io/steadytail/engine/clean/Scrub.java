@@ -1,6 +1,5 @@
 package io.steadytail.engine.clean;
 
-import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.format.Catalog;
@@ -16,7 +15,6 @@ import io.steadytail.engine.runs.RunReader;
 import io.steadytail.engine.runs.Runs;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -104,43 +102,25 @@ public final class Scrub {
       checkSegments();
       return;
     }
-    RunReader.open(device, run, reader -> check(run, reader), _ -> pass(run));
-  }
-
-  private void check(Run run, RunReader reader) {
-    if (!reader.hasNext()) {
-      end(run, reader.close());
-      return;
-    }
-    // Its descriptor may have been closed, and a file without its name can't be reopened.
-    BiConsumer<Cost, Runnable> whileListed =
-        (cost, step) ->
-            pace.step(
-                cost,
-                () -> {
-                  if (catalog.runs.contains(run)) {
-                    step.run();
-                  } else {
-                    reader.close();
-                    end(run, false);
-                  }
-                });
-    reader.readNext(
-        new Pace(pace.work(), whileListed),
-        block -> {
-          device.counters.scrubbedBytes += block.length();
-          judge(run, block.isIntact());
-          check(run, reader);
-        });
-  }
-
-  private void end(Run run, boolean whole) {
-    judge(run, whole);
-    if (!whole && !catalog.runs.contains(run)) {
-      // If a merge deleted it just before we opened it, that made an empty file.
-      catalog.save(() -> device.delete(run.name()));
-    }
-    pass(run);
+    new RunReader(
+            device,
+            run,
+            pace,
+            block -> {
+              device.counters.scrubbedBytes += block.length();
+              judge(run, block.isIntact());
+            },
+            whole -> {
+              judge(run, whole);
+              if (!whole && !catalog.runs.contains(run)) {
+                // If a merge deleted it just before we opened it, that made an empty file.
+                catalog.save(() -> device.delete(run.name()));
+              }
+              pass(run);
+            })
+        // Its descriptor may have been closed, and a file without its name can't be reopened.
+        .onlyWhile(() -> catalog.runs.contains(run))
+        .start(1, _ -> pass(run));
   }
 
   private void judge(Run run, boolean sound) {

@@ -91,19 +91,14 @@ public final class ChangeCodec {
   /** Reads every change in a buffer, whose position 0 lies at a location. */
   public static List<Change> readAll(ByteBuffer in, long location) throws MalformedException {
     var changes = new ArrayList<Change>();
-    while (in.hasRemaining()) {
-      changes.add(readOne(in, location));
-    }
-    return changes;
-  }
-
-  /** The same for the next change alone. */
-  public static Change readOne(ByteBuffer in, long location) throws MalformedException {
     try {
-      return read(in, location);
+      while (in.hasRemaining()) {
+        changes.add(read(in, location));
+      }
     } catch (BufferUnderflowException _) {
       throw new MalformedException("a change is cut short");
     }
+    return changes;
   }
 
   private static Change read(ByteBuffer in, long base) throws MalformedException {

@@ -79,19 +79,18 @@ public final class Memtable {
    * Says whether the change could follow what is there. Only a forged file holds one that can't.
    */
   public boolean apply(Change change) {
-    return apply(change, hashOf(change), true);
+    return apply(change, hashOf(change));
   }
 
-  /**
-   * The same for up to {@link Lookups#MAX} changes of a run. Any that can't follow are left out.
-   *
-   * @param keepsEdits whether they are needed for another run, as those of the newest may be
-   */
-  boolean load(List<Change> changes, boolean keepsEdits) {
+  /** The same for many, which is quicker. Any that can't follow are left out. */
+  boolean applyAll(List<Change> changes) {
     boolean followed = true;
-    prefetch(changes.iterator(), changes.size());
-    for (int i = 0; i < changes.size(); i++) {
-      followed &= apply(changes.get(i), hashes[i], keepsEdits);
+    for (int first = 0; first < changes.size(); first += Lookups.MAX) {
+      int count = Math.min(Lookups.MAX, changes.size() - first);
+      prefetch(changes.listIterator(first), count);
+      for (int i = 0; i < count; i++) {
+        followed &= apply(changes.get(first + i), hashes[i]);
+      }
     }
     return followed;
   }
@@ -100,8 +99,7 @@ public final class Memtable {
     return change instanceof Indexed entry ? KeyOrder.hash(entry.key()) : 0;
   }
 
-  private boolean apply(Change change, long hash, boolean keepsEdits) {
-    boolean isEdit = false;
+  private boolean apply(Change change, long hash) {
     switch (change) {
       case Indexed entry -> {
         if (entry.sequence() <= index.lastSequence(entry.partition())) {
@@ -112,16 +110,20 @@ public final class Memtable {
       }
       case Remove remove -> {
         index.remove(remove.partition(), remove.key(), remove.sequence());
-        isEdit = true;
+        edits.add(change);
       }
-      case Move move -> isEdit = index.move(move);
+      case Move move -> {
+        if (index.move(move)) {
+          edits.add(change);
+        }
+      }
       case Drop drop -> {
         index.drop(drop.partition());
         if (!Records.isHidden(drop.partition())) {
           index.drop(Records.of(drop.partition()));
           index.drop(Records.pagesOf(drop.partition()));
         }
-        isEdit = true;
+        edits.add(change);
       }
       case State state -> {
         byte[] next = state.state();
@@ -133,15 +135,10 @@ public final class Memtable {
         } else if (last == null) {
           stateNumbers.add(number);
         }
-        if (keepsEdits) {
-          changedStates.add(number);
-        }
+        changedStates.add(number);
       }
       case LossAcknowledged _ -> catalog.lostKeys = false;
       case Put _ -> throw new IllegalArgumentException("a put is indexed with its location");
-    }
-    if (isEdit && keepsEdits) {
-      edits.add(change);
     }
     return true;
   }
