@@ -124,6 +124,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [A standby cluster](standby.md)
 - [Live migration from Redis](live-migration.md)
 - [What holds a rebuild back](rebuild-limits.md)
+- [25 million keys in a shard, through cleaning, a restart and a rebuild](dense-restart.md)
 - [Rebuilding in a convoy](convoy.md)
 - [Making copies cheap](cheap-copying.md)
 - [Pacing copies by idle time](copy-pace.md)

@@ -29,9 +29,9 @@ With flushes going on beside a merge, a disk that was tight but not full counted
 
 ## Tests
 
-`UpkeepDebtTest.fullDisksGoOnTakingDeletes` was expected to fail, and now passes. `EmptyingTest.deletesNeverWaitForAnImage` makes paced steps so slow that an image would take minutes, and bounds the bytes written for each delete.
+`UpkeepDebtTest.fullDisksGoOnTakingDeletes` was expected to fail, and now passes. `EmptyingTest.deletesNeverWaitForAnImage` makes paced steps so slow that an image would take minutes, and bounds the bytes written for each delete. Without the cures, its four cases refuse 38,000 to 76,000 deletes.
 
-On real processes, the tester's case refused none of 240,120 deletes.
+On real processes, the tester's case refused none of 240,000 deletes, in each of two runs. No larger image was run there.
 
 ## Cost
 
