@@ -89,7 +89,7 @@ final class Replica {
       expiry.tick();
       dues.tick();
       if (!purge.isUrgent()) {
-        rest.takeUntil(lapse.dueNanos(repair.dueNanos()));
+        rest.takeUntil(lapse.dueNanos(expiry.dueNanos(repair.dueNanos())));
       }
     } else {
       seal.tickWhileBehind();

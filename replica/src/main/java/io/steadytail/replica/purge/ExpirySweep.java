@@ -24,13 +24,16 @@ public final class ExpirySweep {
 
   private final Partition partition;
   private final ShardContext shard;
+  private final SweepTimes times;
   private boolean busy;
+  private boolean anyExpire;
   private boolean hasKeysLeft;
   private long dueSinceNanos;
 
   public ExpirySweep(Partition partition) {
     this.partition = partition;
     this.shard = partition.shard;
+    this.times = new SweepTimes(partition);
   }
 
   public void tick() {
@@ -39,7 +42,7 @@ public final class ExpirySweep {
       return;
     }
     int most = shard.debtBook().widen(Work.COMPACTION, KEYS_PER_SLICE);
-    boolean anyExpire = !shard.store().expired(partition.id, Long.MAX_VALUE - 1, 1).isEmpty();
+    anyExpire = !shard.store().expired(partition.id, Long.MAX_VALUE - 1, 1).isEmpty();
     List<Entry> due = anyExpire ? expired(most) : List.of();
     hasKeysLeft = !due.isEmpty();
     if (hasKeysLeft) {
@@ -49,6 +52,12 @@ public final class ExpirySweep {
       var cost = new Cost(0, 0, (long) due.size() * TOMBSTONE_BYTES, 0);
       shard.pacer().submit(Work.COMPACTION, cost, () -> sweep(most));
     }
+  }
+
+  /** When it next needs a tick, or {@code latestNanos} if that is sooner. */
+  public long dueNanos(long latestNanos) {
+    long nextNanos = anyExpire ? times.nextNanos() : latestNanos;
+    return nextNanos - latestNanos < 0 ? nextNanos : latestNanos;
   }
 
   public boolean hasKeysLeft() {
@@ -92,7 +101,7 @@ public final class ExpirySweep {
     if (!partition.isWhole() || !partition.endsLives()) {
       return List.of();
     }
-    return shard.store().expired(partition.id, partition.time.agreedMillis(), most).stream()
+    return shard.store().expired(partition.id, times.lastMillis(), most).stream()
         .filter(
             entry ->
                 !partition.records.pins(entry.key()) && !partition.slots.isClaimed(entry.key()))
