@@ -1,5 +1,50 @@
 # Pulls that end
 
+**Verdict.** A pull ends at a *finish line* that its first page sets, and replicas that got the same writes list few of them.
+
+Entries listed for each write and each of the six pulls, on three real nodes of one core and 2,048 partitions. There is one run of each, on a shared machine. An expiring key can be listed twice.
+
+| Load | Before | "End every pull at a finish line, and compare changes by counter" |
+|---|---|---|
+| 10,000 plain writes a second | 0.001 | 0.000 |
+| The same, expiring after 1 s | 1.37 | 0.61 |
+| The same, expiring after 0.5 to 5.5 s | 1.20 | 0.90 |
+| One hash tag, of which about 2,300 writes a second were made | 0.99 | 0.01 |
+
+The next change was measured in the simulator, by `RepairCostTest`, in the same unit.
+
+| Load | Without | "Sweep expired keys at the same moments on all three replicas" |
+|---|---|---|
+| Expiring after 1 s | 0.26 | 0.02 |
+| Expiring after 1 to 6 s | 0.83 | 0.05 |
+
+CPU and the read tail were not measured, nor were the first commit's parts by themselves.
+
+## Why digests differed
+
+- **Plain writes over many partitions:** they didn't.
+- **One busy partition:** a digest covered 2,048 changes at most, and beyond that there was none.
+- **Expiring keys:** the guess was that each replica's tombstones are its own. But they have equal versions. They were made at different times, since a resting replica looks for expired keys once a second, each in its own phase. With buckets by hash, a third of a round's tombstones out of step spoiled every bucket.
+
+I expected buckets by counter to cure the last, and they only halved it: a tombstone that one replica has made and another has not is a real difference. So the members now sweep up to the same moments, 3 s apart.
+An expired value keeps its space for up to 3 s, where it was 1 s. Reads are not affected.
+
+## Options that lost
+
+None was built.
+
+| Option | Verdict |
+|---|---|
+| Stop at the first page's head, and no more | It misses a key that is overwritten before its page. That can be an acknowledged write |
+| Only let pages grow | It keeps no state, but a bound on a page brings the chase back. Growth stays, up to eight pages, so that routine pulls keep up |
+| Fall back on comparing ranges of keys | Overwrites move nothing there. But each pull of a busy partition would walk all of it |
+| Leave expiry's tombstones out of digests | It weakens the cursor |
+
+## What is left
+
+A pull whose finish line is over an era old when it is reached fails, as a last page of that age would, and starts again from its cursor. That takes a partition that gets more than 2,048 writes for each round trip, for minutes.
+A flood still needs the scheduler to give repair its share.
+
 ## The argument
 
 It was written before the code. A second reader (a model) checked it, and asked for the rows on records, the hook, purges, `narrowTo` and dead callers.
