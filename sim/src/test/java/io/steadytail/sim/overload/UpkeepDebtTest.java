@@ -22,9 +22,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
-/**
- * Open bugs: background work that falls behind a load which the cluster takes, or gets ahead of it.
- */
+/** Background work keeps up with a load that the cluster takes, and stays out of its way. */
 class UpkeepDebtTest {
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final long MILLI = 1_000_000;
