@@ -113,13 +113,12 @@ public final class DebtBook {
       return (double) MOST_PAGES_BEHIND * settings.pageEntries();
     }
     EngineStats stats = store.stats();
+    // An index that has just been emptied shows no budget.
+    double budgetBytes = stats.indexBytes() == 0 ? 0 : stats.indexBytes() / stats.indexShare();
     double most =
         kind == Kind.EXPIRY
             ? MOST_EXPIRED_SHARE * (double) stats.values()
-            : MOST_INDEX_SHARE
-                * (double) stats.indexBytes()
-                / stats.indexShare()
-                / INDEX_BYTES_PER_KEY;
+            : MOST_INDEX_SHARE * budgetBytes / INDEX_BYTES_PER_KEY;
     return Math.max(most, (double) LEAST_PAGES * settings.pageEntries());
   }
 
