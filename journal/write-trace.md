@@ -67,7 +67,7 @@ At 9,200 ops/s a core, nine seconds each. The cores were 95% busy.
 More commits don't even shorten a write, since they lengthen the loops' turns by as much. So what stands in the way is the loops' 83 µs, where 15,000 a core allows about 50.
 Their profile is flat: sends have a sixth, and no Java method has 2%.
 
-The later replies showed no gain on the busy machine, and the quiet one had no time for a second run. They stay out. The commit "Send replies to Redis clients after a turn's flush" has them, and the next removes them.
+The later replies showed no gain on the busy machine, and they were not run again on the quiet one. They stay out. The commit "Send replies to Redis clients after a turn's flush" has them, and the next removes them.
 
 ## Hashes
 
