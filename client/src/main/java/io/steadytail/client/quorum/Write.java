@@ -1,5 +1,6 @@
 package io.steadytail.client.quorum;
 
+import io.steadytail.core.Lab;
 import io.steadytail.client.Count;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Failure;
@@ -107,6 +108,7 @@ public final class Write extends Operation<Boolean> {
     this.type = type;
     this.expiry = expiry;
     prompt = outcome.holdsUpReads();
+    Lab.event(1, writer, prompt ? 1 : 0, 0, 0, 0);
   }
 
   /** A null value deletes. */
@@ -418,6 +420,7 @@ public final class Write extends Operation<Boolean> {
       if (proposalsAsked > 2 && item != null) {
         releaseFurtherProposals(seats, item.version());
       }
+      Lab.event(6, writer);
       succeed(existed);
     } else {
       countReservation(seat.index, vote, now);
@@ -433,6 +436,7 @@ public final class Write extends Operation<Boolean> {
         copies = bytes() >= BULKY_BYTES ? new Copies() : null;
         startOver();
       }
+      Lab.event(3, writer);
       permit.grant(fence);
     }
   }

@@ -1,5 +1,6 @@
 package io.steadytail.engine.log;
 
+import io.steadytail.core.Lab;
 import io.steadytail.core.Loop;
 
 /**
@@ -60,12 +61,16 @@ final class CommitTiming {
   /** Makes this interval and the next short. Says whether the commit is now due sooner. */
   boolean keepShort() {
     keptShort = true;
-    if (intervalNanos <= longestNanos()) {
+    if (intervalNanos <= longestNanos() || Lab.on(Lab.COMMIT)) {
       return false;
     }
     intervalNanos = longestNanos();
     dueNanos = tickAfter(startedNanos);
     return true;
+  }
+
+  long intervalNanos() {
+    return intervalNanos;
   }
 
   long waitNanos() {
@@ -82,6 +87,9 @@ final class CommitTiming {
             && loop.inputReadNanos() - lastArrivalNanos < elapsed / 4;
     intervalNanos =
         Math.clamp(streaming ? 2 * intervalNanos : intervalNanos / 2, leastNanos, longestNanos());
+    if (Lab.on(Lab.COMMIT)) {
+      intervalNanos = 1000L * Lab.get(Lab.COMMIT);
+    }
     hasArrivals = false;
     startedNanos = now;
     keptShort = false;
@@ -108,7 +116,7 @@ final class CommitTiming {
    * Replicas that commit at the same moments disagree about a key only while their syncs differ.
    */
   private long tickAfter(long nanos) {
-    long onTime = nanos + leastNanos / 8; // A timer that is a little early counts as on time.
+    long onTime = nanos + Math.min(leastNanos, intervalNanos) / 8; // A timer that is a little early counts as on time.
     return onTime + intervalNanos - Math.floorMod(onTime + wallOffsetNanos, intervalNanos);
   }
 }

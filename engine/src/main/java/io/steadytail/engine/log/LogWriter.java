@@ -1,5 +1,6 @@
 package io.steadytail.engine.log;
 
+import io.steadytail.core.Lab;
 import io.steadytail.core.Loop;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
@@ -296,6 +297,7 @@ public final class LogWriter {
     int sectors = Batch.sectorsFor(device, encoder.payload.length());
     encoder.setHeader(new Batch(segment.stamp, batchNumber, encoder.payload.length(), sectors));
     timing.commitStarted();
+    Lab.event(10, count, timing.intervalNanos(), 0, 0, 0);
     int end = sector + sectors;
     ByteBuffer mark = CommitMark.encode(catalog.label(), segment, end);
     Work work = lastForeground > durable ? Work.FOREGROUND : backgroundWork;
@@ -356,6 +358,7 @@ public final class LogWriter {
   }
 
   private void committed(int count, int sectors) {
+    Lab.event(12, count);
     // Before anyone hears of the changes, so that no acknowledged write lies past the mark.
     batchNumber++;
     raiseHighWater();

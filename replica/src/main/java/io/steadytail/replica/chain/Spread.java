@@ -55,6 +55,7 @@ final class Spread {
         partition.shard.loop().execute(this::askPeers);
       }
     }
+    waiting.trace(34, 0);
     owed.add(new Owed(waiting, position, answers, partition.shard.now()));
     resendLater();
   }
