@@ -1,6 +1,5 @@
 package io.steadytail.client;
 
-import io.steadytail.core.Lab;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Share.Needs;
@@ -169,8 +168,6 @@ final class SharedChanges {
     private final Map<Integer, List<Caller>> confirmed = new HashMap<>();
 
     private long deadlineNanos;
-    private long flew;
-    private long mine;
 
     Flight(Line line, List<Caller> callers) {
       this.line = line;
@@ -187,8 +184,6 @@ final class SharedChanges {
       if (requests == 0) {
         id = loop.random().nextLong();
       }
-      flew = Lab.now();
-      mine = requests + 1;
       new Change(context, line.key.bytes(), id, ++requests, background, deadlineNanos, this)
           .start();
     }
@@ -247,7 +242,6 @@ final class SharedChanges {
 
     @Override
     public void succeeded(List<Answer> answers) {
-      Lab.event(30, id + context.routes().salt() + mine, callers.getFirst().made, flew, 0, 0);
       List<Caller> answered = confirmed.getOrDefault(answers.size(), callers);
       if (answered.size() > 1 && Answers.areVoided(answers)) {
         // By halves, since a round for each of hundreds would outlast their deadlines.
@@ -305,7 +299,6 @@ final class SharedChanges {
     final long deadlineNanos;
     final Outcome<List<Answer>> outcome;
     boolean mayApply;
-    final long made = Lab.now();
 
     /** It shares only with callers of the same number, which is zero at first. */
     long party;

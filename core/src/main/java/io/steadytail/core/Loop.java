@@ -62,10 +62,6 @@ public interface Loop {
     task.run();
   }
 
-  default void afterFlush(Runnable task) {
-    execute(task);
-  }
-
   Timer schedule(long delayNanos, Runnable task);
 
   /**

@@ -88,7 +88,7 @@ final class Connection extends ChannelInboundHandlerAdapter
             ticket,
             session::speaksResp3,
             guard,
-            this::wakeToReply,
+            this::wake,
             session.traffic(),
             slow -> session.logSlow(slow, client));
     this.walks = new WalkWatch(loop, pipeline, this::wake);
@@ -261,13 +261,6 @@ final class Connection extends ChannelInboundHandlerAdapter
     if (!turnDue) {
       turnDue = true;
       loop.execute(turn);
-    }
-  }
-
-  private void wakeToReply() {
-    if (!turnDue) {
-      turnDue = true;
-      loop.afterFlush(turn);
     }
   }
 

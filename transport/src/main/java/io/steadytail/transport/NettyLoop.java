@@ -1,6 +1,5 @@
 package io.steadytail.transport;
 
-import io.steadytail.core.Lab;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
@@ -132,15 +131,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public void afterInput(Runnable task) {
     if (turns.answersFirst) {
       turns.answers.add(task);
-    } else {
-      execute(task);
-    }
-  }
-
-  @Override
-  public void afterFlush(Runnable task) {
-    if (Lab.on(Lab.ORDER)) {
-      turns.last.add(task);
     } else {
       execute(task);
     }
@@ -344,11 +334,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
       return;
     }
     try {
-      long began = Lab.now();
       task.run();
-      if (began != 0 && System.nanoTime() - began > 1_000_000) {
-        Lab.longTask(task, System.nanoTime() - began);
-      }
     } catch (Throwable cause) {
       fail(cause);
     }
@@ -361,7 +347,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final class Turns extends SingleThreadIoEventLoop implements Callbacks.Turning {
     private final Queue<Runnable> tasks = newTaskQueue(Integer.MAX_VALUE);
     private final Queue<Runnable> flushes = new ArrayDeque<>();
-    private final Queue<Runnable> last = new ArrayDeque<>();
     private final Queue<Runnable> answers = new ArrayDeque<>();
     private final Callbacks callbacks = new Callbacks(this);
 
@@ -490,7 +475,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     private boolean hasWork() {
-      return !tasks.isEmpty() || !last.isEmpty() || callbacks.areDue() || super.hasTasks();
+      return !tasks.isEmpty() || callbacks.areDue() || super.hasTasks();
     }
 
     @Override
@@ -505,19 +490,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
       }
       if (!flushedEarly || isShuttingDown()) {
         flush();
-      }
-      if (!last.isEmpty()) {
-        long start = System.nanoTime();
-        long most = 1000L * Lab.get(Lab.ORDER);
-        for (int left = last.size(); left > 0; left--) {
-          guarded(last.remove());
-          if (System.nanoTime() - start > most) {
-            break;
-          }
-        }
-        if (!flushedEarly) {
-          flush();
-        }
       }
     }
 
@@ -555,7 +527,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
       int waiting = tasks.size();
       for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
         guarded(task);
-        if (++ran >= waiting && System.nanoTime() - start > (Lab.on(Lab.QUANTUM) ? 1000L * Lab.get(Lab.QUANTUM) : TASK_QUANTUM_NANOS)) {
+        if (++ran >= waiting && System.nanoTime() - start > TASK_QUANTUM_NANOS) {
           return;
         }
       }

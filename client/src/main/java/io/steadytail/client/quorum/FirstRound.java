@@ -1,6 +1,5 @@
 package io.steadytail.client.quorum;
 
-import io.steadytail.core.Lab;
 import static io.steadytail.client.tail.ReplicaChoice.NONE;
 
 import io.steadytail.client.Count;
@@ -214,7 +213,6 @@ final class FirstRound extends Alarmed implements Call.Caller {
     context.releaseValues(heldBytes);
     context.leave(0);
     route.requests.leave(1, true, now);
-    Lab.event(22, 0, now - startNanos, 0, 0, 0);
     outcome.succeeded(Read.found(value, time));
   }
 

@@ -1,6 +1,5 @@
 package io.steadytail.client.quorum;
 
-import io.steadytail.core.Lab;
 import io.steadytail.client.Count;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
@@ -62,8 +61,6 @@ public final class Read extends Operation<@Nullable Found> {
   private int valueBytes;
   private int heldBytes;
   private boolean compared;
-  private boolean wroteBack;
-  private boolean split;
   private Version loneResult = Version.ABSENT;
 
   Read(
@@ -203,7 +200,6 @@ public final class Read extends Operation<@Nullable Found> {
       compared = true;
       context.flux.record(slot, tally.isSplit());
       if (tally.isSplit()) {
-        split = true;
         context.counters.add(Count.DISAGREEMENTS);
       }
     }
@@ -317,7 +313,6 @@ public final class Read extends Operation<@Nullable Found> {
     } else {
       seats.route.rememberProxy(tally.proxyVoter(), tally.seconder());
     }
-    Lab.event(22, wroteBack ? 3 : tally.isSplit() || split ? 2 : 1, elapsedNanos(now), 0, 0, 0);
     succeed(found);
   }
 
@@ -399,7 +394,6 @@ public final class Read extends Operation<@Nullable Found> {
     for (Seat seat : seats.all) {
       if ((set & seat.bit()) != 0 && seat.isFree(now)) {
         var settle = new Request.Settle(seat.peer.nextId(), key, version, holder.peer.nodeId());
-        wroteBack = true;
         seats.send(seat, settle, Kind.UNTIMED, Count.WRITE_BACKS, now);
       }
     }

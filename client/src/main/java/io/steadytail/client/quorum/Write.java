@@ -1,6 +1,5 @@
 package io.steadytail.client.quorum;
 
-import io.steadytail.core.Lab;
 import io.steadytail.client.Count;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Failure;
@@ -108,7 +107,6 @@ public final class Write extends Operation<Boolean> {
     this.type = type;
     this.expiry = expiry;
     prompt = outcome.holdsUpReads();
-    Lab.event(1, writer, prompt ? 1 : 0, 0, 0, 0);
   }
 
   /** A null value deletes. */
@@ -420,7 +418,6 @@ public final class Write extends Operation<Boolean> {
       if (proposalsAsked > 2 && item != null) {
         releaseFurtherProposals(seats, item.version());
       }
-      Lab.event(6, writer);
       succeed(existed);
     } else {
       countReservation(seat.index, vote, now);
@@ -436,7 +433,6 @@ public final class Write extends Operation<Boolean> {
         copies = bytes() >= BULKY_BYTES ? new Copies() : null;
         startOver();
       }
-      Lab.event(3, writer);
       permit.grant(fence);
     }
   }

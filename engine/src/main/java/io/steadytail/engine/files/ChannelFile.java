@@ -1,6 +1,5 @@
 package io.steadytail.engine.files;
 
-import io.steadytail.core.Lab;
 import io.steadytail.core.disk.Completion;
 import io.steadytail.core.disk.DiskFile;
 import io.steadytail.core.pace.Work;
@@ -131,28 +130,9 @@ final class ChannelFile implements DiskFile {
     Completion<Boolean> tracked = tracked(end, done);
     writing.use(channel, idle);
     unsynced &= inFlight > 1;
-    long loop = Thread.currentThread().threadId();
     threads.write(
         work,
-        () -> {
-          if (Lab.on(Lab.NODISK)) {
-            return true;
-          }
-          long began = Lab.now();
-          writeBlocking(offset, from, false);
-          long wrote = Lab.now();
-          force();
-          long synced = Lab.now();
-          if (!Lab.on(Lab.NOMARK)) {
-            writeBlocking(markOffset, mark, false);
-          }
-          long marked = Lab.now();
-          if (!Lab.on(Lab.NOMARK)) {
-            force();
-          }
-          Lab.event(11, loop, began, wrote, synced, marked);
-          return true;
-        },
+        () -> writeBlocking(offset, from, true) && writeBlocking(markOffset, mark, true),
         tracked);
   }
 

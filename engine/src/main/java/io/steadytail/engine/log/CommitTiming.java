@@ -1,6 +1,5 @@
 package io.steadytail.engine.log;
 
-import io.steadytail.core.Lab;
 import io.steadytail.core.Loop;
 
 /**
@@ -61,16 +60,12 @@ final class CommitTiming {
   /** Makes this interval and the next short. Says whether the commit is now due sooner. */
   boolean keepShort() {
     keptShort = true;
-    if (intervalNanos <= longestNanos() || Lab.on(Lab.COMMIT)) {
+    if (intervalNanos <= longestNanos()) {
       return false;
     }
     intervalNanos = longestNanos();
     dueNanos = tickAfter(startedNanos);
     return true;
-  }
-
-  long intervalNanos() {
-    return intervalNanos;
   }
 
   long waitNanos() {
@@ -87,9 +82,6 @@ final class CommitTiming {
             && loop.inputReadNanos() - lastArrivalNanos < elapsed / 4;
     intervalNanos =
         Math.clamp(streaming ? 2 * intervalNanos : intervalNanos / 2, leastNanos, longestNanos());
-    if (Lab.on(Lab.COMMIT)) {
-      intervalNanos = 1000L * Lab.get(Lab.COMMIT);
-    }
     hasArrivals = false;
     startedNanos = now;
     keptShort = false;
@@ -116,7 +108,7 @@ final class CommitTiming {
    * Replicas that commit at the same moments disagree about a key only while their syncs differ.
    */
   private long tickAfter(long nanos) {
-    long onTime = nanos + Math.min(leastNanos, intervalNanos) / 8; // A timer that is a little early counts as on time.
+    long onTime = nanos + leastNanos / 8; // A timer that is a little early counts as on time.
     return onTime + intervalNanos - Math.floorMod(onTime + wallOffsetNanos, intervalNanos);
   }
 }

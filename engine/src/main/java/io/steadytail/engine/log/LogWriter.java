@@ -1,6 +1,5 @@
 package io.steadytail.engine.log;
 
-import io.steadytail.core.Lab;
 import io.steadytail.core.Loop;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
@@ -297,7 +296,6 @@ public final class LogWriter {
     int sectors = Batch.sectorsFor(device, encoder.payload.length());
     encoder.setHeader(new Batch(segment.stamp, batchNumber, encoder.payload.length(), sectors));
     timing.commitStarted();
-    Lab.event(10, count, timing.intervalNanos(), 0, 0, 0);
     int end = sector + sectors;
     ByteBuffer mark = CommitMark.encode(catalog.label(), segment, end);
     Work work = lastForeground > durable ? Work.FOREGROUND : backgroundWork;
@@ -358,7 +356,6 @@ public final class LogWriter {
   }
 
   private void committed(int count, int sectors) {
-    Lab.event(12, count);
     // Before anyone hears of the changes, so that no acknowledged write lies past the mark.
     batchNumber++;
     raiseHighWater();

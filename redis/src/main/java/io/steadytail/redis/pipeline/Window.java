@@ -1,6 +1,5 @@
 package io.steadytail.redis.pipeline;
 
-import io.steadytail.core.Lab;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.steadytail.client.latency.Kind;
@@ -148,7 +147,6 @@ public final class Window {
     ByteBuf out = allocator.ioBuffer(bytes);
     for (; count > 0; count--) {
       Call call = removeFirst();
-      Lab.event(20, call.writes ? 1 : 0, call.arrivedNanos, call.startedNanos, call.finishedNanos, System.identityHashCode(this));
       if (call.earlier != null) {
         unpack(call.earlier, out);
       }

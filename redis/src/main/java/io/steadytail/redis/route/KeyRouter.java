@@ -1,6 +1,5 @@
 package io.steadytail.redis.route;
 
-import io.steadytail.core.Lab;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations;
 import io.steadytail.core.Loop;
@@ -215,7 +214,7 @@ public final class KeyRouter implements Operations {
 
   /** Null if the operation stays here. */
   private @Nullable Neighbour ownerOf(byte[] key) {
-    return away >= MAX_AWAY || Lab.on(Lab.NOHOP) ? null : byIndex.get(laneOf.applyAsInt(key));
+    return away >= MAX_AWAY ? null : byIndex.get(laneOf.applyAsInt(key));
   }
 
   /**
@@ -227,9 +226,6 @@ public final class KeyRouter implements Operations {
     private final Outcome<T> caller;
     private final boolean holdsUpReads;
     private boolean ended;
-    private long left;
-    private long began;
-    private long back;
     private @Nullable T result;
     private @Nullable Failure failure;
     private String reason = "";
@@ -245,7 +241,6 @@ public final class KeyRouter implements Operations {
 
     final void leave() {
       away++;
-      left = Lab.now();
       owner.there.post(this);
     }
 
@@ -253,12 +248,10 @@ public final class KeyRouter implements Operations {
     @SuppressWarnings("NullAway") // The result is null only where T allows it.
     public final void run() {
       if (!ended) {
-        began = Lab.now();
         start();
         return;
       }
       away--;
-      Lab.event(21, this instanceof ReadTrip ? 0 : 1, left, began, back, 0);
       if (account != null) {
         caller.waited(account);
       }
@@ -303,7 +296,6 @@ public final class KeyRouter implements Operations {
 
     final void comeBack() {
       ended = true;
-      back = Lab.now();
       owner.back.post(this);
     }
   }

@@ -98,7 +98,6 @@ final class Drafter implements Author {
     var pending = new Pending(waiting, shard.now());
     pending.arrival = confirmations.numberAnArrival();
     queue.add(pending);
-    waiting.trace(31, hasBegun ? 1 : 0);
     waiting.report(this::stage);
     if (!hasBegun) {
       hasBegun = true;
@@ -222,7 +221,6 @@ final class Drafter implements Author {
   }
 
   private void pause() {
-    queue.forEach(each -> each.waiting.trace(36, 0));
     endTurn();
     shard.loop().schedule(pauseNanos(pauses++), () -> takeTurn(0));
   }
@@ -568,7 +566,6 @@ final class Drafter implements Author {
     for (Run.Step step : steps) {
       receipts.add(step.pending().receipt(step.kept()));
       drafted.add(step.pending());
-      step.pending().waiting.trace(33, home.habits.leadMillis());
       step.pending().noteDrafted(home);
       isTimed |= step.isTimed();
     }

@@ -1,7 +1,5 @@
 package io.steadytail.replica.chain;
 
-import io.steadytail.core.Lab;
-
 /** What a shard's homes have lately seen of their peers. It affects speed, and never an answer. */
 final class Habits {
   /** A second whose clock is further ahead costs each timed change one more offer. */
@@ -55,11 +53,11 @@ final class Habits {
 
   /** How far a draft's time is put ahead, so that the second's clock has not passed it (S16). */
   long leadMillis() {
-    return Math.min(MOST_LEAD_MILLIS, Math.round(leadMillis) + Lab.get(Lab.MORE));
+    return Math.round(leadMillis);
   }
 
   void noteInTime() {
-    leadMillis *= Lab.on(Lab.LEAD) ? 1 - 1.0 / Lab.get(Lab.LEAD) : LEAD_KEPT;
+    leadMillis *= LEAD_KEPT;
   }
 
   void noteBehind(long millis) {

@@ -55,7 +55,6 @@ final class Spread {
         partition.shard.loop().execute(this::askPeers);
       }
     }
-    waiting.trace(34, 0);
     owed.add(new Owed(waiting, position, answers, partition.shard.now()));
     resendLater();
   }

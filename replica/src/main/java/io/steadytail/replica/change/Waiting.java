@@ -1,6 +1,5 @@
 package io.steadytail.replica.change;
 
-import io.steadytail.core.Lab;
 import io.steadytail.core.Loop;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.KeptAnswers;
@@ -57,10 +56,6 @@ public final class Waiting {
     deadlineNanos = heldUntilNanos + request.budgetMicros() * 1000L;
   }
 
-  public void trace(int type, long a) {
-    Lab.event(type, request.coordinator() + request.number(), a, 0, 0, 0);
-  }
-
   public Request.Change request() {
     return request;
   }
@@ -78,7 +73,6 @@ public final class Waiting {
   public void answer(KeptAnswers answers) {
     var changed = new Reply.Changed(request.id(), answers);
     long earlyNanos = heldUntilNanos - loop.nowNanos();
-    trace(35, Math.max(0, earlyNanos));
     if (earlyNanos > 0) {
       loop.schedule(earlyNanos, () -> end(changed));
     } else {
@@ -174,7 +168,6 @@ public final class Waiting {
     question = null;
     if (asked != null) {
       isConfirmed = confirmed;
-      trace(32, 0);
       wasEverConfirmed |= confirmed;
       asked.answer().accept(confirmed);
     }

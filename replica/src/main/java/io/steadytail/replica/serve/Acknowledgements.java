@@ -1,6 +1,5 @@
 package io.steadytail.replica.serve;
 
-import io.steadytail.core.Lab;
 import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
@@ -110,7 +109,6 @@ final class Acknowledgements {
       return;
     }
     counters.add(Event.WRITES, 1);
-    Lab.event(4, write.item().version().writer());
     partition.reservations.onStored(write.item().key(), write.item().version());
     if (write.prompt()) {
       store.commitSoon();
@@ -135,7 +133,6 @@ final class Acknowledgements {
     }
     Unsynced write = unsynced.remove();
     holdups.endWait();
-    Lab.event(5, write.version().writer());
     write.partition().reservations.onDurable(write.key(), write.version());
     if (write.beganNanos() != lastTimedNanos) {
       // The first write of a batch stands for it.

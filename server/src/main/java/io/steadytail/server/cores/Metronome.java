@@ -1,6 +1,5 @@
 package io.steadytail.server.cores;
 
-import io.steadytail.core.Lab;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.locks.LockSupport;
@@ -30,7 +29,7 @@ final class Metronome implements Runnable {
     long before = 0;
     while (loop.isAlive()) {
       long worked = threads.getThreadCpuTime(loop.threadId());
-      int beats = worked - before >= BUSY_NANOS_PER_BAR && !Lab.on(Lab.NOMETRO) ? BEATS_PER_BAR : 1;
+      int beats = worked - before >= BUSY_NANOS_PER_BAR ? BEATS_PER_BAR : 1;
       before = worked;
       for (int beat = 0; beat < beats; beat++) {
         LockSupport.parkNanos(BEATS_PER_BAR * BEAT_NANOS / beats);
