@@ -55,14 +55,6 @@ public interface Loop {
   }
 
   /**
-   * Like {@link #execute}, for a task that makes a system call of its own. It waits until this
-   * turn's messages have left, since many requests wait for each of those. Call it on the loop.
-   */
-  default void afterFlush(Runnable task) {
-    execute(task);
-  }
-
-  /**
    * Runs a task that may compute for long: within this call, unless such tasks have had their share
    * of the turn. They then run later, in order, between other work. Call it on the loop.
    */

@@ -88,7 +88,7 @@ final class Connection extends ChannelInboundHandlerAdapter
             ticket,
             session::speaksResp3,
             guard,
-            this::onProgress,
+            this::wake,
             session.traffic(),
             slow -> session.logSlow(slow, client));
     this.walks = new WalkWatch(loop, pipeline, this::wake);
@@ -261,14 +261,6 @@ final class Connection extends ChannelInboundHandlerAdapter
     if (!turnDue) {
       turnDue = true;
       loop.execute(turn);
-    }
-  }
-
-  /** Such a turn mostly sends a reply, which must not hold up other commands' next steps. */
-  private void onProgress() {
-    if (!turnDue) {
-      turnDue = true;
-      loop.afterFlush(turn);
     }
   }
 

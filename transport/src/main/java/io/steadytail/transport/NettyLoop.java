@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A loop on a thread of its own. Each turn reads the sockets, runs due timers, runs deferred tasks,
- * and then flushes, so that all that a turn says to one peer costs one system call. Replies to Redis clients, which cost one each, come {@linkplain #afterFlush after that}.
+ * and then flushes, so that all that a turn says to one peer costs one system call.
  *
  * <p>A busy shard flushes as soon as it has answered its input, so that reads don't wait for
  * commits and background work. What those say leaves with the next turn's answers, or before any
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyLoop implements Loop, AutoCloseable {
   /** Tasks that keep deferring more tasks get this long before the sockets have their turn. */
-  private static final long TASK_QUANTUM_NANOS = 600_000;
+  private static final long TASK_QUANTUM_NANOS = 200_000;
 
   private static final long FULL_HEAP_PAUSE_NANOS = 10_000_000;
 
@@ -134,11 +134,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     } else {
       execute(task);
     }
-  }
-
-  @Override
-  public void afterFlush(Runnable task) {
-    turns.lastTasks.add(task);
   }
 
   @Override
@@ -353,7 +348,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Queue<Runnable> tasks = newTaskQueue(Integer.MAX_VALUE);
     private final Queue<Runnable> flushes = new ArrayDeque<>();
     private final Queue<Runnable> answers = new ArrayDeque<>();
-    private final Queue<Runnable> lastTasks = new ArrayDeque<>();
     private final Callbacks callbacks = new Callbacks(this);
 
     /** Only while a busy shard reads its sockets. */
@@ -481,7 +475,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     private boolean hasWork() {
-      return !tasks.isEmpty() || !lastTasks.isEmpty() || callbacks.areDue() || super.hasTasks();
+      return !tasks.isEmpty() || callbacks.areDue() || super.hasTasks();
     }
 
     @Override
@@ -494,16 +488,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
         callbacks.runDue();
         runTasks(); // The calls that they made leave with this flush.
       }
-      flushUnlessDone();
-      if (!lastTasks.isEmpty()) {
-        for (int left = lastTasks.size(); left > 0; left--) {
-          guarded(lastTasks.remove());
-        }
-        flushUnlessDone();
-      }
-    }
-
-    private void flushUnlessDone() {
       if (!flushedEarly || isShuttingDown()) {
         flush();
       }
