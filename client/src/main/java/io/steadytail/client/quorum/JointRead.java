@@ -3,6 +3,7 @@ package io.steadytail.client.quorum;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.Watched;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
@@ -10,6 +11,7 @@ import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
+import io.steadytail.protocol.change.Queries;
 import io.steadytail.protocol.change.Sequence;
 import io.steadytail.protocol.change.Transactions;
 import io.steadytail.protocol.change.Watch;
@@ -51,6 +53,9 @@ final class JointRead {
   private @Nullable ObjLongConsumer<Outcome<List<Answer>>> throughTheHome;
 
   private int trials;
+
+  /** Empty until its only key turns out to be a collection that no reply can hold. */
+  private List<Command> query = List.of();
 
   private record Seen(Watch watch, Content content, long nowMillis) {
     boolean isAsIn(Watch earlier) {
@@ -131,9 +136,22 @@ final class JointRead {
       succeed(Transactions.aborted(commands).answers());
       return;
     }
+    Seen firstSeen = of(found, keys.getFirst());
+    if (firstSeen.content.type() == ValueType.REPLY) {
+      succeed(
+          Queries.answers(
+              commands,
+              firstSeen.content,
+              (outline, held) ->
+                  Interpreter.Job.of(
+                          first, outline, Map.of(keys.getFirst(), held), firstSeen.nowMillis)
+                      .apply(Sequence.Scripts.NONE)
+                      .answers()));
+      return;
+    }
     Map<ByteBuffer, Content> bases = new HashMap<>();
     found.forEach((key, seen) -> bases.put(key, seen.content));
-    var job = Interpreter.Job.of(first, commands, bases, of(found, keys.getFirst()).nowMillis);
+    var job = Interpreter.Job.of(first, commands, bases, firstSeen.nowMillis);
     long bytes = bases.values().stream().mapToLong(Content::valueBytes).sum();
     if (Commands.haveScript(commands)) {
       context.settings.interpreter().run(job, context.loop, this::conclude);
@@ -152,6 +170,15 @@ final class JointRead {
       succeed(Transactions.overLimit(commands).answers());
     } else {
       start();
+    }
+  }
+
+  private void onTooLarge() {
+    if (keys.size() == 1 && query.isEmpty() && !Queries.of(commands).isEmpty()) {
+      query = Queries.of(commands);
+      start();
+    } else {
+      succeed(Transactions.overLimit(commands).answers());
     }
   }
 
@@ -195,7 +222,7 @@ final class JointRead {
         running++;
         ByteBuffer key = unread.next();
         WatchedRead.startEvenByProxy(
-            context, key.array(), withValues, background, deadlineNanos, new One(key));
+            context, key.array(), withValues, query, background, deadlineNanos, new One(key));
       }
       if (!hasEnded && running == 0) {
         hasEnded = true;
@@ -227,7 +254,7 @@ final class JointRead {
         bytes += withValues ? Math.max(0, content.valueBytes()) : 0;
         if (bytes > Answers.MAX_BYTES || (withValues && content.isOnlyInPages())) {
           giveUp();
-          succeed(Transactions.overLimit(commands).answers());
+          onTooLarge();
         } else if (kept.growTo(bytes)) {
           advance();
         } else {
