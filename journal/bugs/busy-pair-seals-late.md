@@ -10,3 +10,5 @@
 With both, the tester's case refused none of its 2,000 reads. The machine was busy with other work, so that flood had 6.9 million keys. The case shows only that the seal took under 15 s.
 
 **Test.** `UpkeepDebtTest.survivorsSealInTimeAfterAFlood`, which allows 6 s. Either change alone makes it pass. Its loops run only every 10 ms, as a stand-in for busy ones, and its pages are short.
+
+**The control,** at 2,000 writes a second, failed once, on cores that another cluster and several builds shared. The restarted node was still catching up when the case ended, and no partition waited for the dead one. Run again by itself, it passed.
