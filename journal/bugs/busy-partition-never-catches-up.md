@@ -11,3 +11,6 @@
 **Cost.** Three new fields in the messages of a pull, which are used only from cluster version 5. Each overwrite looks at its partition's finish lines, of which there are nearly always none. A page can now hold 2,048 entries.
 
 **Test.** `UpkeepDebtTest.aRestartedNodeCatchesUpWithABusyPartition` and `survivorsSealABusyPartition` failed before. `FinishLineScenariosTest` writes more between two pages than any page holds, and overwrites keys before their page.
+
+The tester's case passed once, on a machine with five times as many busy threads as cores. But the node was whole only at the limit of 75 s, and 0.3% of the writes failed.
+On the same machine the control missed that limit, with 2 of 256 partitions left. Neither has been run on a quiet one.
