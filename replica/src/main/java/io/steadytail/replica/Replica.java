@@ -165,7 +165,7 @@ final class Replica {
     }
     learnIncarnations(peer, knowsLastLoss);
     if (peer.placement().epoch() == state.placement().epoch()) {
-      lastShown.put(from, peer);
+      lastShown.put(from, peer.sharingPartsWith(lastShown.get(from)));
     }
     Fence theirs = peer.fence();
     boolean isOut = theirs.out() == partition.shard.self();

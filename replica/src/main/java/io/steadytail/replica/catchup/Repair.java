@@ -275,7 +275,7 @@ public final class Repair {
   private void noteHead(int source, Standing shown) {
     Peer peer = partition.peer(source);
     if (peer != null && !partition.missedPurge(shown)) {
-      lastPulled.put(source, shown);
+      lastPulled.put(source, shown.sharingPartsWith(lastShown.get(source)));
       partition.barrier.notePulled(source, shown);
       if (!shown.bad()) {
         peer.sawHead(partition.state.cursorInto(source).position());
