@@ -49,6 +49,8 @@ public final class Partition {
   /** From here on, keeping a value out of the commits of small ones is worth a second sync. */
   private static final int LARGE_VALUE_BYTES = 32 << 10;
 
+  private static final long WRITE_BACK_MEMORY_NANOS = 500_000_000;
+
   public final int id;
   public final PartitionState state;
   public final ShardContext shard;
@@ -98,6 +100,7 @@ public final class Partition {
   private int savesInFlight;
   private boolean closed;
   private boolean admitsWrites = true;
+  private long writeBackNanos;
 
   /**
    * @param onAnswer hears of each answer before its caller does
@@ -116,6 +119,7 @@ public final class Partition {
     this.proxy = new ProxyVote(this);
     this.barrier = new Barrier(this);
     this.stamp = new Stamp(0, 0, 0);
+    this.writeBackNanos = shard.now() - WRITE_BACK_MEMORY_NANOS;
     state.onUnsaved(() -> unsaved = !closed);
     state.onBad(slots::forget);
     if (state.isBad() && !state.isOnlyCopied()) {
@@ -209,6 +213,15 @@ public final class Partition {
   /** Whether no read that counts its vote need return a newer version than it holds (R3). */
   boolean boundsReads() {
     return whole && state.holdsWritesUpToItsFence();
+  }
+
+  public void noteWriteBack() {
+    writeBackNanos = shard.now();
+  }
+
+  /** Whether a read has just waited for a commit here, which a seal would have spared it. */
+  public boolean hasJustWrittenBack() {
+    return shard.now() - writeBackNanos < WRITE_BACK_MEMORY_NANOS;
   }
 
   public boolean admitsWrites() {

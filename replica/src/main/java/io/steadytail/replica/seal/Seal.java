@@ -257,9 +257,12 @@ public final class Seal {
     return shown != null && shown.presence().mute() && shown.fence().equals(state.fence());
   }
 
-  /** Differs by partition: sealing them all at once stalls reads that have no third to go to. */
+  /**
+   * Differs by partition: sealing them all at once stalls reads that have no third to go to. The
+   * few whose reads wait for write-backs, as those of a hot key do until the seal, go first.
+   */
   private long spread(long nanos) {
-    return nanos * (partition.id % SPREAD_STEPS) / SPREAD_STEPS;
+    return partition.hasJustWrittenBack() ? 0 : nanos * (partition.id % SPREAD_STEPS) / SPREAD_STEPS;
   }
 
   private Fitness ownFitness() {
