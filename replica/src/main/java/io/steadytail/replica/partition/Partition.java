@@ -49,8 +49,6 @@ public final class Partition {
   /** From here on, keeping a value out of the commits of small ones is worth a second sync. */
   private static final int LARGE_VALUE_BYTES = 32 << 10;
 
-  private static final long WRITE_BACK_MEMORY_NANOS = 500_000_000;
-
   public final int id;
   public final PartitionState state;
   public final ShardContext shard;
@@ -101,7 +99,6 @@ public final class Partition {
   private int savesInFlight;
   private boolean closed;
   private boolean admitsWrites = true;
-  private long writeBackNanos;
 
   /**
    * @param onAnswer hears of each answer before its caller does
@@ -120,7 +117,6 @@ public final class Partition {
     this.proxy = new ProxyVote(this);
     this.barrier = new Barrier(this);
     this.stamp = new Stamp(0, 0, 0);
-    this.writeBackNanos = shard.now() - WRITE_BACK_MEMORY_NANOS;
     state.onUnsaved(() -> unsaved = !closed);
     state.onBad(slots::forget);
     if (state.isBad() && !state.isOnlyCopied()) {
@@ -229,15 +225,6 @@ public final class Partition {
   private boolean mayHaveExpiredByProxy(byte[] key) {
     Entry entry = shard.store().get(id, key);
     return entry != null && entry.hasExpiry();
-  }
-
-  public void noteWriteBack() {
-    writeBackNanos = shard.now();
-  }
-
-  /** Whether a read has just waited for a commit here, which a seal would have spared it. */
-  public boolean hasJustWrittenBack() {
-    return shard.now() - writeBackNanos < WRITE_BACK_MEMORY_NANOS;
   }
 
   public boolean admitsWrites() {

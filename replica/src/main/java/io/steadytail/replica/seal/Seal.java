@@ -257,12 +257,9 @@ public final class Seal {
     return shown != null && shown.presence().mute() && shown.fence().equals(state.fence());
   }
 
-  /**
-   * Differs by partition: sealing them all at once stalls reads that have no third to go to. The
-   * few whose reads wait for write-backs, as those of a hot key do until the seal, go first.
-   */
+  /** Differs by partition: sealing them all at once stalls reads that have no third to go to. */
   private long spread(long nanos) {
-    return partition.hasJustWrittenBack() ? 0 : nanos * (partition.id % SPREAD_STEPS) / SPREAD_STEPS;
+    return nanos * (partition.id % SPREAD_STEPS) / SPREAD_STEPS;
   }
 
   private Fitness ownFitness() {

@@ -31,7 +31,6 @@ final class WriteBacks {
 
   void settle(Link link, Partition partition, Request.Settle settle) {
     counters.add(Event.SETTLES, 1);
-    partition.noteWriteBack();
     Request.Read read = new Request.Read(settle.id(), settle.key(), Want.VERSION, false, false, 0);
     Entry held = store.get(partition.id, settle.key());
     if (!partition.votes() || (held != null && held.version().isAtLeast(settle.version()))) {
