@@ -10,7 +10,9 @@ import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.List;
 
-/** B has restarted and votes, but has yet to fetch. Through a seal, it already bounds reads (R3). */
+/**
+ * B has restarted and votes, but has yet to fetch. Through a seal, it already bounds reads (R3).
+ */
 class ListedSealScenariosTest extends Scene {
   @Scenario
   void aReplicaThatHasListedASealReadsPastAWriteThatOnlyItsPartnerHolds() {
