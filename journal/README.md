@@ -198,6 +198,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Rehearsing before a server is ready](rehearsal.md)
 - [The collector and the Redis port's tail](collector.md)
 - [Giving a busy loop its core](hot-loops.md)
+- [What the slowest reads wait for in failures](tail-in-failures.md)
 - [Where a node's microseconds go](hot-path.md)
 - [Where a write waits](write-trace.md)
 - [Spacing a busy shard's turns](spaced-turns.md)
