@@ -92,8 +92,12 @@ class SlowDiskScenariosTest extends Scene {
     stop(Gate.body(Body.ListChanges.class)).from(a, b);
     recoverDiskOfA();
 
+    // Its first try would otherwise come before its link to A is up.
+    Gate greetings = stop(Gate.body(Body.Hello.class)).from(b);
     b.start();
-    await(b::hasStarted);
+    greetings.awaitCatch();
+    pass(100);
+    greetings.lift();
     passHalfOfAsPatience();
 
     assertThat(tryRead(a, c, KEY).value()).isEqualTo(value);
