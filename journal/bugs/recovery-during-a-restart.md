@@ -11,4 +11,4 @@ If A recovers by then, A or B reserves a new term, which ends C's seal and its p
 
 **Cost.** A is back later by the time that B needs. If B never ends its catch-up, A waits 30 s before it comes back, and writes fail for that long.
 
-**Test.** Three of `SlowDiskScenariosTest`'s scenarios, each with a break in `sim/teeth/proxy.txt`. [The tail in failures](../tail-in-failures.md#gray) says what has run on real processes.
+**Test.** Three of `SlowDiskScenariosTest`'s scenarios, each with a break in `sim/teeth/proxy.txt`. The fix has not run on real processes. [The tail in failures](../tail-in-failures.md) has the runs that showed the bug.
