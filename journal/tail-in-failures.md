@@ -7,7 +7,7 @@ At a kill, and beside a cold node, they wait for write-backs. `gray` fails reads
 |---|---|---|
 | Kept standings share their unchanged parts, and `EndedWrites` holds no objects | On a one-core node, a collection copies about 4 MB, where it was 8. It takes 15 to 18 ms, where it took 22 to 25 | Yes |
 | Objects are tenured at their first collection | Alone, two pauses on that node took 19 and 24 ms. With the row above, the Slice's median pause fell from 14.2 ms to 11.7 and 10.6, and the longest in a return's worst seconds from 29 to 17 and 12 | Yes |
-| A replica that has listed a seal bounds reads | In the scenario, a read needs no write-back. On real processes it is **not shown** | Yes |
+| A replica that has listed a seal bounds reads | In the scenario, a read needs no write-back. On real processes it is **not shown** | No |
 | The pair is mended before a recovered third returns | In the scenarios, reads go on. It has not run on real processes | Yes |
 | Partitions with write-backs seal first | 11,400 write-backs in the first seconds, against 9,800 and 10,400. The kill's p99 was no better | No |
 
@@ -74,7 +74,7 @@ The serial collector with 64 MiB for young objects paused for 9 to 16 ms on the 
 
 B restarts through C's seal, with A out. It can't [rehearse](rehearsal.md), since writes wait for it. Until it was whole its replies bounded no read, so 9 reads in 100 waited for a commit on its cold, full core.
 
-It now bounds them from the end of its listing. **That is safe** on each key that it does not lack:
+"Let a replica that has listed a seal bound reads before its fetch" had it bound them from the end of its listing. It was reverted, since it widens R3 for a gain that no real run showed. The argument was this, on each key that B does not lack:
 
 | A version that was | Is on B, since |
 |---|---|
@@ -83,7 +83,7 @@ It now bounds them from the end of its listing. **That is safe** on each key tha
 | Returned by proxy afterwards | The proxy covers only versions from before the farewell. C's own expiries are the exception, so a key with an expiry is not bounded |
 | A chain's result that only C remembers | B bounds nothing if the listing left an old claim open (S10) |
 
-The bound ends with that fence, and whenever catch-up starts over. `ListedSealScenariosTest` has the cases, and `sim/teeth/proxy.txt` four breaks. No break covers the open claim.
+The bound ended with that fence, and whenever catch-up started over. That commit has scenarios and four breaks, though none for the open claim.
 
 In the one later run of `gray`, B had hardly begun to vote when the disk was healed, so it shows nothing of this change. It showed [the failed reads](bugs/recovery-during-a-restart.md) instead.
 

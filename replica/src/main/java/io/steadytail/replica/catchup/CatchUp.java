@@ -643,22 +643,11 @@ public final class CatchUp {
       partition.reservations.strandAll();
     }
     if (step instanceof Listing) {
-      if (hasListedASeal(plan)) {
-        partition.noteSealListed();
-      }
       // After a loss, the members' versions are not all that there are.
       enter(new Fetching(plan, !rules().isAfterLoss(plan, round.pulled())));
     } else {
       becomeWhole(plan);
     }
-  }
-
-  /** With a claim open, the partner alone may remember a decided entry (S10). */
-  private boolean hasListedASeal(Plan plan) {
-    return plan.throughSeal()
-        && state.fence().rank() == plan.rank()
-        && round.pulled().values().stream().allMatch(Standing::whole)
-        && partition.slots.oldClaims().isEmpty();
   }
 
   /** S17: a request's receipt may be gone. After a leap of the eras, none from before runs. */

@@ -83,7 +83,6 @@ public final class Partition {
   private final ReadStamp readStamp = new ReadStamp(this);
   private boolean whole;
   private boolean knowsEveryVersion;
-  private @Nullable Fence listedSealUnder;
   private int attempt;
   private Stamp stamp;
   private List<Integer> sources = List.of();
@@ -182,7 +181,6 @@ public final class Partition {
 
   public void abandonAttempt() {
     attempt++;
-    listedSealUnder = null;
     readStamp.forget();
     proxy.end();
     slots.endCatchUp();
@@ -200,7 +198,7 @@ public final class Partition {
 
   /** What its vote on a key counts for, under that stamp. */
   public Role roleForReads(byte[] key) {
-    if (!boundsReads() || (!whole && mayHaveExpiredByProxy(key))) {
+    if (!boundsReads()) {
       return Role.VOTER;
     } else if (proxy.covers(key)) {
       return Role.PROXY;
@@ -210,21 +208,7 @@ public final class Partition {
 
   /** Whether no read that counts its vote need return a newer version than it holds (R3). */
   boolean boundsReads() {
-    return whole ? state.holdsWritesUpToItsFence() : state.fence().equals(listedSealUnder);
-  }
-
-  /**
-   * It has listed a whole, sealed partner to its head under the present fence, which leaves the
-   * third out. So on each key that it does not lack, it is as good as sealed itself.
-   */
-  public void noteSealListed() {
-    listedSealUnder = state.fence();
-  }
-
-  /** The partner's proxy lasts until the fetch, and may show an expiry that no listing brought. */
-  private boolean mayHaveExpiredByProxy(byte[] key) {
-    Entry entry = shard.store().get(id, key);
-    return entry != null && entry.hasExpiry();
+    return whole && state.holdsWritesUpToItsFence();
   }
 
   public boolean admitsWrites() {
