@@ -594,4 +594,4 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`export` kept a left-out key that the cluster had since written and deleted](bugs/export-keeps-a-deleted-key.md)
 - [A follower that was restarted in a split cut over beside a replaced primary](bugs/restarted-follower-forgets-a-replica.md)
 - [A node's restart, or a full broker, dropped scripts' messages](bugs/scripts-messages-lost-at-a-restart.md)
-- [A disk that recovers during another node's restart fails reads](bugs/recovery-during-a-restart.md)
+- [A disk that recovers during another node's restart fails reads (open)](bugs/recovery-during-a-restart.md)

@@ -88,8 +88,6 @@ final class Fencing {
               && answered.values().stream().anyMatch(peer -> peer.presence().shortOfRoom()) ->
           // Each fence would end their seal, and with it their purge (R7).
           waitFor(List.of());
-      case Decision.NewTerm _ when isPairMending(answered) && partition.proxy.tryStayOut() ->
-          waitFor(List.of());
       case Decision.NewTerm term -> {
         partition.incarnation.establish();
         reserve(term, List.copyOf(answered.keySet()), fenceForThoseSetAside(answered));
@@ -103,21 +101,6 @@ final class Fencing {
       }
       case Wait wait -> done.accept(new Waiting(wait));
     }
-  }
-
-  /**
-   * Whether one of the two that went on without this replica is catching up from the other's seal.
-   * A reservation would end that seal and its proxy, and leave one voter until either had listed.
-   */
-  private boolean isPairMending(Map<Integer, Standing> answered) {
-    int self = partition.shard.self();
-    return answered.values().stream().allMatch(peer -> peer.fence().out() == self)
-        && answered.keySet().stream()
-            .map(partition::peer)
-            .allMatch(peer -> peer != null && peer.isWell())
-        && answered.values().stream().anyMatch(peer -> peer.whole() && peer.sealed())
-        && answered.values().stream()
-            .anyMatch(peer -> !peer.whole() && !peer.bad() && !peer.presence().mute());
   }
 
   private boolean areBothWell(Decision.NewTerm term) {

@@ -60,9 +60,7 @@ record Recovery(Situation own) {
   private @Nullable Decision choosePull(Map<Integer, Standing> answered, List<Integer> silent) {
     boolean allCanFence = silent.isEmpty() && coverEveryWrite(answered);
     List<Integer> sealed = those(answered, node -> isEnoughAlone(node, answered));
-    // A new term would end the proxy, and nobody could read until this replica had listed.
-    boolean keepsProxy = own.proxyHolder() != null;
-    if (!sealed.isEmpty() && (!allCanFence || keepsProxy || isOutUnfit(answered))) {
+    if (!sealed.isEmpty() && (!allCanFence || isOutUnfit(answered))) {
       return new Decision.ThroughSeal(sealed.getFirst());
     }
     if (allCanFence) {

@@ -26,18 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class ProxyVote {
   private static final int MOST_UNSHARED_KEYS = 256;
 
-  /** A restarted node should vote within so many seconds. */
-  private static final int RETRIES_STAYED_OUT = 30;
-
   private final Partition partition;
   private final PartitionState state;
   private @Nullable Grant grant;
 
   /** On the third: the latest fence that it has seen the others go on under. */
   private @Nullable Fence leftOutUnder;
-
-  /** Since when it could have ended the seal under that fence. */
-  private @Nullable Long stayingOutNanos;
 
   private static final class Grant {
     final Fence fence;
@@ -86,24 +80,7 @@ public final class ProxyVote {
   public void noteLeftOut(Fence shown) {
     if (leftOutUnder == null || shown.rank() > leftOutUnder.rank()) {
       leftOutUnder = shown;
-      stayingOutNanos = null;
     }
-  }
-
-  /**
-   * On the third: whether it may put off its return, and go on seconding. That is bounded, since
-   * the one that it waits for may never vote.
-   */
-  public boolean tryStayOut() {
-    if (stampToSecond() == null) {
-      return false;
-    }
-    long now = partition.shard.now();
-    if (stayingOutNanos == null) {
-      stayingOutNanos = now;
-    }
-    return now - stayingOutNanos
-        < RETRIES_STAYED_OUT * partition.shard.settings().retryInterval().toNanos();
   }
 
   /** Null unless this replica was left out while it ran, and knows of no later fence. */

@@ -71,54 +71,6 @@ class SlowDiskScenariosTest extends Scene {
   }
 
   @Scenario
-  void readsGoOnIfTheDiskRecoversWhileTheStoppedNodeLists() {
-    String value = put(KEY);
-    leaveOutA();
-    stopB();
-    Gate listings = stop(Gate.body(Body.ListChanges.class)).from(a, b);
-    b.start();
-    listings.awaitCatch();
-
-    recoverDiskOfA();
-
-    assertThat(tryRead(a, c, KEY).value()).isEqualTo(value);
-  }
-
-  @Scenario
-  void readsGoOnIfTheDiskRecoversBeforeTheStoppedNodeStarts() {
-    String value = put(KEY);
-    leaveOutA();
-    stopB();
-    stop(Gate.body(Body.ListChanges.class)).from(a, b);
-    recoverDiskOfA();
-
-    // Its first try would otherwise come before its link to A is up.
-    Gate greetings = stop(Gate.body(Body.Hello.class)).from(b);
-    b.start();
-    greetings.awaitCatch();
-    pass(100);
-    greetings.lift();
-    passHalfOfAsPatience();
-
-    assertThat(tryRead(a, c, KEY).value()).isEqualTo(value);
-  }
-
-  @Scenario
-  void theRecoveredNodeComesBackThoughTheStoppedOneNeverEndsItsListing() {
-    leaveOutA();
-    stopB();
-    Gate listings = stop(Gate.body(Body.ListChanges.class)).from(b);
-    b.start();
-    listings.awaitCatch();
-
-    recoverDiskOfA();
-    awaitWhole(a);
-
-    String value = put(KEY);
-    assertThat(read(a, c, KEY)).isEqualTo(value);
-  }
-
-  @Scenario
   void aVoteByProxyNeedsItsSecond() {
     put(KEY);
     leaveOutA();
@@ -299,16 +251,6 @@ class SlowDiskScenariosTest extends Scene {
     dataOf(a).hang(true);
     put("other");
     awaitSeal(b, c);
-  }
-
-  private void recoverDiskOfA() {
-    dataOf(a).hang(false);
-    passHalfOfAsPatience();
-  }
-
-  /** A stays out for 30 retry intervals at most. */
-  private void passHalfOfAsPatience() {
-    pass(15 * (int) blueprint().replica().retryInterval().toMillis());
   }
 
   private void stopB() {
