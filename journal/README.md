@@ -201,6 +201,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [What the slowest reads wait for in failures](tail-in-failures.md)
 - [Where a node's microseconds go](hot-path.md)
 - [Where a write waits](write-trace.md)
+- [Old against new, after the work on debts and rebuilds](figures-of-the-debts-and-rebuilds.md)
 - [Spacing a busy shard's turns](spaced-turns.md)
 - [What the fixes of 0.5.0 cost the main job](cost-of-the-0.5.0-fixes.md)
 - [Why planned changes fail requests](planned-changes.md)

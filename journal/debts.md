@@ -12,7 +12,7 @@ The commit is "Give each debt's work the share that it needs near its bound".
 | A small write is charged an eighth of an operation | Where the disk seemed to allow 50 writes a second, the sweep's lag fell from 3.6 s and growing to under 0.8 s (the simulator) |
 | Refusing values | On the model, writes that outrun a full share level off under three times the bound. No real run has got that far |
 
-**Its cost to the read tail and to capacity has not been measured,** old against new, since no quiet machine was free. Below a quarter of every bound, only the charge for small writes and the pace of purges differ.
+**Its cost has not been measured by itself.** With other changes, [`lost` had about the same tail and CPU](figures-of-the-debts-and-rebuilds.md#a-lost-node). Below a quarter of every bound, only the charge for small writes and the pace of purges differ.
 
 ## The problem
 

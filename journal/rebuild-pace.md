@@ -7,7 +7,7 @@ From the first value until whole, 2.6 GB still average only about 150 MB/s, sinc
 |---|---|
 | An empty disk copies before it opens its term | At about the same pace, read p99 by the second fell from between 10 and 16 ms to between 3.9 and 4.3 |
 | Each loop copies in its own idle moments, not until the busiest is 60% busy | With the first change, 108 MB/s overall, and every window met the objective. An earlier run with neither gave under 30 |
-| A convoy yields only to delay that lasts | 124 MB/s overall against 108, with an earlier form of the rule. With no yielding at all, 153. The final rule has run only on models |
+| A convoy yields only to delay that lasts | 124 MB/s overall against 108, with an earlier form of the rule. With no yielding at all, 153. The final rule [gives 144 to 153](figures-of-the-debts-and-rebuilds.md#a-rebuild) |
 | A convoy ends at the head that its first rider met | Not measured by itself. It bounds the ride of a busy partition |
 
 ## The limit

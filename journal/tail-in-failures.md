@@ -8,7 +8,7 @@ At a kill, and beside a cold node, they wait for write-backs. `gray` fails reads
 | Kept standings share their unchanged parts, and `EndedWrites` holds no objects | On a one-core node, a collection copies about 4 MB, where it was 8. It takes 15 to 18 ms, where it took 22 to 25 | Yes |
 | Objects are tenured at their first collection | Alone, two pauses on that node took 19 and 24 ms. With the row above, the Slice's median pause fell from 14.2 ms to 11.7 and 10.6, and the longest in a return's worst seconds from 29 to 17 and 12 | Yes |
 | A replica that has listed a seal bounds reads | In the scenario, a read needs no write-back. On real processes it is **not shown** | No |
-| The pair is mended before a recovered third returns | In the scenarios, reads go on. It has not run on real processes | Yes |
+| The pair is mended before a recovered third returns | In the scenarios, reads go on. On real processes it [caused an outage](bugs/recovery-during-a-restart.md) | No |
 | Partitions with write-backs seal first | 11,400 write-backs in the first seconds, against 9,800 and 10,400. The kill's p99 was no better | No |
 
 **No run of `zone` had a quiet host,** so no pair shows a gain in p99. The shares below are more to be trusted than the tails.
