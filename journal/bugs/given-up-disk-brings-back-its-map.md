@@ -30,6 +30,9 @@ Three more ways in were found while reading the code, and are closed by the same
 | A node that had joined after the copies were made was taken for forgotten, and listed again with a vote | It ends. Its map may be the lower, so it is known by a later branch's lack of it |
 | `status` followed the highest map among the seeds | It follows the history that most seeds share, names the others, and then advises no start, removal or `accept-loss` |
 
+A new tester (a model) then broke that fix on real processes. After a power cut, three disks that were given up started first. Their map had two more nodes and removed nobody, so both live nodes took it, and set their writes aside.
+A node now takes an earlier map only if it has the same nodes, addresses and holders. Never taking one was tried first, but a lone disk then stays apart if the clocks were wrong at the restore. The two scenarios `liveNodesThatStartLastKeepTheirMap...` show it.
+
 ### What lost
 
 Only the last two were built.

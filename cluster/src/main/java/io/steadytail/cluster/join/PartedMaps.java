@@ -1,6 +1,10 @@
 package io.steadytail.cluster.join;
 
+import static java.util.Objects.requireNonNull;
+
 import io.steadytail.protocol.map.ClusterMap;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Whether a node leaves its map for one from which it has parted (R11). Maps part when the cluster
@@ -37,11 +41,27 @@ public record PartedMaps(Side own, Side other, long firstLeaseMillis) {
         && firstLeaseMillis > other.map.history().last().wallMillis();
   }
 
-  /** A wrong map that removes nobody costs only time, since the replicas decide who holds what. */
+  /**
+   * The replicas decide between histories, once they meet. An earlier map with other holders could
+   * keep them apart, and have old copies serve.
+   */
   private boolean hasNothingToLose() {
     return !own.serves
         && other.map.keepsAllOf(own.map)
-        && (other.serves || (isOtherLater() && firstLeaseMillis == NEVER));
+        && (isOtherLater()
+            ? other.serves || firstLeaseMillis == NEVER
+            : other.serves && haveOneLayout());
+  }
+
+  private boolean haveOneLayout() {
+    return own.map.keepsAllOf(other.map)
+        && own.map.present().stream()
+            .allMatch(node -> node.isPlacedLike(requireNonNull(other.map.member(node.id()))))
+        && holders(own.map).equals(holders(other.map));
+  }
+
+  private static List<Set<Integer>> holders(ClusterMap map) {
+    return map.placements().stream().map(each -> Set.copyOf(each.holders())).toList();
   }
 
   private boolean isOtherLater() {

@@ -269,6 +269,22 @@ class PartedHistoryScenariosTest extends Scene {
   }
 
   @Scenario
+  void liveNodesThatStartLastKeepTheirMapThoughTheOneThatServesRemovesNobody() {
+    liveThroughLosses(0, this::addTwoNodes);
+    goOnByForce();
+
+    assertLiveNodesWinThoughTheyStartLast();
+  }
+
+  @Scenario
+  void liveNodesThatStartLastKeepTheirMapThoughBothHistoriesHaveBranched() {
+    liveThroughLosses(1, this::addTwoNodes);
+    goOnByForce();
+
+    assertLiveNodesWinThoughTheyStartLast();
+  }
+
+  @Scenario
   void nodesThatJoinedAfterTheCopiesWereMadeDoNotJoinAgainThoughTheirMapIsTheLower() {
     liveThroughLosses(0, this::removeBAndC);
     goOnThroughARebuiltMap();
@@ -355,6 +371,21 @@ class PartedHistoryScenariosTest extends Scene {
     assertThat(follower.current().members()).isEqualTo(cluster.map().members());
   }
 
+  private void assertLiveNodesWinThoughTheyStartLast() {
+    List.of(a, b, c).forEach(SimNode::cutPower);
+    bringBack(a, spares.get(0), spares.get(1));
+    pass(20_000);
+
+    List.of(b, c).forEach(SimNode::start);
+    pass(60_000);
+
+    assertThat(spares).as("the nodes that were given up").noneMatch(SimNode::isRunning);
+    await(() -> isAt(a, Stage.SET_ASIDE));
+    vouchForRestartsBeside(a, b, c);
+    awaitWhole(b, c);
+    assertWednesdayStandsBeside(a);
+  }
+
   private void assertBAndCRunOnThrough(Runnable comeback) {
     int starts = b.starts() + c.starts();
 
@@ -403,12 +434,16 @@ class PartedHistoryScenariosTest extends Scene {
     }
   }
 
+  private void addTwoNodes() {
+    spares = List.of(cluster.addNode(), cluster.addNode());
+    await(() -> spares.stream().allMatch(SimNode::hasStarted));
+  }
+
   /**
    * Each is down when it is removed, since a simulated node that hears of it never starts again.
    */
   private void removeBAndC() {
-    spares = List.of(cluster.addNode(), cluster.addNode());
-    await(() -> spares.stream().allMatch(SimNode::hasStarted));
+    addTwoNodes();
     for (SimNode node : List.of(b, c)) {
       pass(5000);
       node.crash();
