@@ -35,6 +35,21 @@ What stands in the way of 250 is the six seconds in which the pace rises, of 18 
 
 Both sides miss a window in some runs, which an earlier single run with a longer warm-up had not shown. The new pace may cost up to a millisecond there, but three pairs can't say.
 
+## A lost zone
+
+`bench zone` with the same options. *New* is c5b1199a. No request failed, and no host withheld over 5 s. A star marks a stall of the probe.
+
+| Side | The kill, sealed (three), the return, calm (two) |
+|---|---|
+| Old | 9.9, 4.4, 3.8, 3.7, 10.6, 3.5, 2.5 |
+| New | 6.3, 3.1, 3.5, 3.6, 6.5, 3.1, 2.5 |
+| Old | 10.9, 5.2, 4.3, 4.4, 8.8, 3.0, 2.4 |
+| New | 5.6*, 3.2, 3.5, 3.3, 4.4, 2.3, 2.1 |
+| Old | 28.8*, 3.2, 3.2, 4.2, 4.8, 2.6, 2.1 |
+| New | 6.6, 2.8, 2.7, 3.6, 5.6, 2.6, 2.2 |
+
+The kill's window is better in each pair, and still misses. The gain is that of all changes together. `gray` was to follow each run, but gave no verdict.
+
 ## The long run
 
 `bench upkeep --cores-per-node 1 --generator-cores 2 --clients 16 --keys 300000 --rate 6000 --capacity 10000` on 9952fb00. That is 8,000 ops/s on three one-core nodes, and not the full rig.

@@ -170,7 +170,9 @@ final class Condition {
                   site.node().indexLimit(),
                   site.node().lacksLua(),
                   shards.stream().mapToInt(ShardStatus::unsealed).sum(),
-                  site.node().debts().stream().filter(debt -> debt.share() >= 1).toList(),
+                  site.node().debts().stream()
+                      .filter(debt -> debt.size() > 0 && debt.share() >= 1)
+                      .toList(),
                   figures));
         };
     site.node().inspect(answer);

@@ -2,6 +2,7 @@ package io.steadytail.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Expiry;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
 import io.steadytail.replica.peer.Body;
@@ -50,6 +51,10 @@ class ArrearsTest {
             !(message instanceof PeerMessage.Sums
                 || (message instanceof PeerMessage.Exchange call
                     && call.body() instanceof Body.Listing)));
+    var caller = new Caller(centre);
+    byte[] key = {1};
+    caller.<Boolean>call(
+        outcome -> caller.store.put(key, key, Expiry.NEVER, caller.deadline(), outcome));
 
     ClusterStatus late = centre.await(status -> !status.healthy());
 
