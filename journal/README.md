@@ -106,8 +106,6 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 ## Background work and overload
 
 - [The scheduler: feedback, a learned device model, or a fixed throttle](scheduler.md)
-- [Debts: accepted writes pay for their upkeep](debts.md)
-- [Pulls that end](pulls-that-end.md)
 - [Does each control earn its place?](controls.md)
 - [When to refuse](overload.md)
 - [One rule for overload: keep in progress what was just served](served-rate-window.md)
@@ -126,13 +124,11 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [A standby cluster](standby.md)
 - [Live migration from Redis](live-migration.md)
 - [What holds a rebuild back](rebuild-limits.md)
-- [25 million keys in a shard, through cleaning, a restart and a rebuild](dense-restart.md)
 - [Rebuilding in a convoy](convoy.md)
 - [Making copies cheap](cheap-copying.md)
 - [Pacing copies by idle time](copy-pace.md)
 - [Several fetches for each round trip](fetch-window.md)
 - [Pacing copies by the delay that they add](added-delay.md)
-- [Rebuilding under the seal, in idle moments](rebuild-pace.md)
 - [Holding each background read to the disk's limit](read-limit.md)
 - [Repair by digests](repair-digests.md)
 - [Skipping rounds of repair on equal sums](repair-sums.md)
@@ -198,10 +194,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Rehearsing before a server is ready](rehearsal.md)
 - [The collector and the Redis port's tail](collector.md)
 - [Giving a busy loop its core](hot-loops.md)
-- [What the slowest reads wait for in failures](tail-in-failures.md)
 - [Where a node's microseconds go](hot-path.md)
-- [Where a write waits](write-trace.md)
-- [Old against new, after the work on debts and rebuilds](figures-of-the-debts-and-rebuilds.md)
 - [Spacing a busy shard's turns](spaced-turns.md)
 - [What the fixes of 0.5.0 cost the main job](cost-of-the-0.5.0-fixes.md)
 - [Why planned changes fail requests](planned-changes.md)
@@ -217,10 +210,10 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A write from a closed connection undid a later one](bugs/abandoned-write.md)
 - [Clones of a Java client shared their ids](bugs/cloned-clients-share-ids.md)
 - [A write that changed nothing was undone by a failed one](bugs/no-op-write-undone.md)
-- [One snapshot beside one wiped disk gave a stale read, after an escrow](bugs/escrow-taken-for-a-plain-seal.md)
+- [A seal in escrow was taken for a plain one](bugs/escrow-taken-for-a-plain-seal.md)
 - [`accept-loss` warned of a loss that `status` denied](bugs/accept-loss-warns-of-no-loss.md)
 - [`status` named the wrong hot key](bugs/status-names-the-wrong-hot-key.md)
-- [A password file's byte-order mark became part of the password](bugs/password-file-keeps-its-mark.md)
+- [A password's file kept its byte-order mark](bugs/password-file-keeps-its-mark.md)
 - [`accept-loss` succeeded before the nodes that needed it had joined (narrowed)](bugs/accept-loss-before-newcomers.md)
 - [`accept-loss` dropped conditional writes that a disk still held](bugs/accept-loss-drops-conditional-writes.md)
 - [`accept-loss --yes` reported success though a node had not heard](bugs/accept-loss-hides-a-missed-order.md)
@@ -241,9 +234,9 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Cluster clients sent a command again, behind later ones of its key](bugs/clients-resend-out-of-order.md)
 - [Two clocks that were fast in turn expired a value early](bugs/clocks-fast-in-turn.md)
 - [A clone took writes while its original read by proxy](bugs/clone-beside-a-proxy.md)
-- [A close that was queued behind a long pipeline came too late (partly open)](bugs/close-queued-behind-pipeline.md)
+- [A close that was queued behind a long pipeline came too late](bugs/close-queued-behind-pipeline.md)
 - [`close` left futures open while a callback waited](bugs/close-strands-futures.md)
-- [A closed connection's writes started long after the close (open behind a proxy, and while the close is lost)](bugs/closed-connection-writes-on.md)
+- [A closed connection's writes started long after the close](bugs/closed-connection-writes-on.md)
 - [One scan of keys that share a hash ended two nodes](bugs/colliding-keys-end-nodes.md)
 - [A named consumer kept the records of conditional writes](bugs/consumer-keeps-records.md)
 - [Crafted keys hid a missed write from routine repair](bugs/crafted-keys-fool-repair.md)
@@ -294,7 +287,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A client kept a partition's old voters after a fork of the map](bugs/forked-map-keeps-old-voters.md)
 - [A former member erased the last copy after `accept-loss`](bugs/former-member-erases-last-copy.md)
 - [A founder that died during `init` blocked its partitions](bugs/founder-dies-during-init.md)
-- [Spring, Django and Express hide refusals (open)](bugs/frameworks-hide-refusals.md)
+- [Spring, Django and Express hide refusals (a stated limit)](bugs/frameworks-hide-refusals.md)
 - [A consumer that skipped existing keys could skip again](bugs/from-now-skips-twice.md)
 - [An application that froze while it uploaded stopped a node's large writes](bugs/frozen-uploader-blocks-large-writes.md)
 - [Adding nodes to a full cluster moved nothing](bugs/full-cluster-ignores-new-nodes.md)
@@ -313,7 +306,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A disk that one `accept-loss` gave up counted as the good copy at the next](bugs/given-up-disk-counts-as-the-good-copy.md)
 - [One caller's guard dropped another caller's write](bugs/guard-drops-anothers-write.md)
 - [Wrong passwords kept right ones out](bugs/guesses-keep-right-passwords-out.md)
-- [A client that only ended its output had its writes refused (open for `SET NX` and the like)](bugs/half-closed-client-refused.md)
+- [A client that only ended its output had its writes refused](bugs/half-closed-client-refused.md)
 - [A node that keeps restarting, or one broken link, stops purging](bugs/half-present-node-stalls-purge.md)
 - [A node counted as whole while it knew that its values were gone](bugs/healthy-while-values-are-missing.md)
 - [A node ran on in a deleted folder, and stayed healthy](bugs/healthy-with-deleted-folder.md)
@@ -327,7 +320,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`status` said that an opening on a hung disk would end by itself](bugs/hung-opening-ends-by-itself.md)
 - [One caller's short timeout made other callers' writes uncertain](bugs/hurried-call-makes-others-uncertain.md)
 - [Idle Redis connections kept up to 384 KiB each](bugs/idle-connections-keep-tables.md)
-- [An import of compact collections made the source evict keys](bugs/import-evicts-source-keys.md)
+- [`import` made a full Redis evict keys](bugs/import-evicts-source-keys.md)
 - [An import made expiring hash fields permanent](bugs/import-keeps-expired-fields.md)
 - [`import` reported success without one primary's keys](bugs/import-misses-a-primary.md)
 - [`import` missed the keys of a slot that was being moved](bugs/import-misses-open-slot.md)
@@ -359,7 +352,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [The simulator's checker overlooked the leap of a clock that was behind](bugs/leap-of-a-slow-clock-in-simulator.md)
 - [The benchmark's ledger gave false alarms about expiry, and would have missed lost keys](bugs/ledger-misjudges-expiry.md)
 - [A restored folder with a ledger but no `origin` passed for the original](bugs/ledger-without-origin.md)
-- [Lettuce's cluster client loses the order of commands when a node dies (open)](bugs/lettuce-reorders-at-failover.md)
+- [Lettuce's cluster client loses the order of commands when a node dies (a stated limit)](bugs/lettuce-reorders-at-failover.md)
 - [`GEORADIUS ... STORE` left a transaction or a script half applied](bugs/limits-halve-scripts.md)
 - [A collection with a life stopped the mirror](bugs/living-hash-stops-the-mirror.md)
 - [Without a UTF-8 locale, commands used another folder or pattern](bugs/locale-mangles-names.md)
@@ -380,7 +373,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A comment or a variable became part of the data folder's name](bugs/mistyped-data-folder.md)
 - [The recipe for money charged twice at a restart](bugs/money-recipe-charges-twice.md)
 - [A cluster that was moved by copying had no plain way out](bugs/moved-cluster-has-no-way-out.md)
-- [After all nodes moved by copying, the originals start again as a second cluster (open)](bugs/moved-cluster-originals-serve.md)
+- [After all nodes moved by copying, the originals start again as a second cluster](bugs/moved-cluster-originals-serve.md)
 - [Moves put two copies in one zone, and losing it lost writes](bugs/moves-crowd-a-zone.md)
 - [With CPU short, growing the cluster fails conditional writes](bugs/moves-starve-conditional-writes.md)
 - [A map's new Raft group was rebuilt again before it had elected a leader](bugs/new-group-is-rebuilt-again.md)
@@ -434,7 +427,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`node remove` fails late and vaguely if the node returns meanwhile](bugs/remove-misses-a-return.md)
 - [`accept-loss` waited for ever for a removed node on the older release](bugs/removed-node-on-older-release.md)
 - [A removed node with the last copy would not start, and advised emptying its folder](bugs/removed-node-will-not-start.md)
-- [Two removed nodes that start again or thaw serve old values (open if no member reaches them)](bugs/removed-pair-serves-again.md)
+- [Two removed nodes that start again or thaw serve old values](bugs/removed-pair-serves-again.md)
 - [A key returned that only a removed node had purged](bugs/removed-partners-purge.md)
 - [A snapshot restarted through the seal of a removed node](bugs/removed-seal-serves-a-snapshot.md)
 - [A power cut during a rename could lose a control file](bugs/rename-loses-both-names.md)
@@ -457,7 +450,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [The last node of a returning zone was removed for good](bugs/returning-zone-loses-its-last-node.md)
 - [After all of a partition's disks and the map were lost, its holders waited for each other for ever](bugs/rival-hearsay-never-ends.md)
 - [A restart or a move gives a busy key rival proposers, which void each other's rounds](bugs/rivals-void-each-other.md)
-- [A restore with `rsync` passed for the original folder (partly open)](bugs/rsync-restore-unnoticed.md)
+- [A restore with `rsync` passed for the original folder](bugs/rsync-restore-unnoticed.md)
 - [One runaway script took a node past its container's limit](bugs/runaway-script-passes-the-container.md)
 - [A stop that was called safe ended every lease](bugs/safe-to-stop-ends-leases.md)
 - [One SCAN with many patterns froze a node](bugs/scan-with-many-patterns.md)
@@ -476,7 +469,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Five things that the engine took for granted](bugs/short-reads-and-renames.md)
 - [`accept-loss` dropped a damaged disk's writes on the word of a snapshot](bugs/sift-trusts-a-snapshot.md)
 - [A sifted newcomer brought back deleted keys and failed writes](bugs/sifted-newcomer.md)
-- [A simulated cut outlasted the faults (in the simulator)](bugs/simulated-cut-outlasts-faults.md)
+- [A simulated cut outlasted the faults](bugs/simulated-cut-outlasts-faults.md)
 - [The simulator misjudged a stopped keeper, and a newcomer beside an open round](bugs/simulator-misjudges-a-keeper-and-a-newcomer.md)
 - [The simulator misjudged twelve of 16,000 seeds](bugs/simulator-misjudges-a-late-first-word.md)
 - [The simulator misjudged a lost transaction, and two waits for an operator](bugs/simulator-misjudges-a-transaction-and-two-waits.md)
@@ -545,7 +538,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A disk that was given up set the live copies aside](bugs/given-up-disk-sets-the-live-ones-aside.md)
 - [A client that had ended its output was cut off after 30 s](bugs/half-closed-reader-is-cut-off.md)
 - [An indented PEM file was refused](bugs/indented-pem-file.md)
-- [Large collections get errors that no stated limit explains (two left open)](bugs/large-collections-get-false-errors.md)
+- [Large collections get errors that no stated limit explains (open)](bugs/large-collections-get-false-errors.md)
 - [A migration's cutover succeeded though the sides differed](bugs/migration-calls-unequal-sides-equal.md)
 - [A restore brought a finished migration back, and a refused follower ended a running one](bugs/migration-claim-returns.md)
 - [The mirror left in the middle of a promotion, and both clusters took writes](bugs/mirror-exits-during-promote.md)
@@ -564,21 +557,21 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [One read of a collection that had shrunk ended three nodes](bugs/trimmed-collection-ends-nodes.md)
 - [A collection that had shrunk cost every node its whole shard](bugs/trimmed-collection-ruins-the-manifest.md)
 - [Two drains waited for each other](bugs/two-drains-wait-for-each-other.md)
-- [A proposal that its write did without held up the key's conditional writes](bugs/proposal-overtaken-by-its-store.md)
-- [Busy nodes stopped purging, so expired keys filled the index](bugs/busy-nodes-keep-expired-keys.md)
-- [After a flood of writes, the survivors sealed late](bugs/busy-pair-seals-late.md)
-- [A busy partition never sealed, and a restarted node never caught up with it](bugs/busy-partition-never-catches-up.md)
+- [A saved write left a reservation that held up its key](bugs/proposal-overtaken-by-its-store.md)
+- [Busy nodes stop purging, so expired keys fill the index (open)](bugs/busy-nodes-keep-expired-keys.md)
+- [After a flood of writes, the survivors seal late (open)](bugs/busy-pair-seals-late.md)
+- [A busy partition never seals, and a restarted node never catches up with it (open)](bugs/busy-partition-never-catches-up.md)
 - [Every node works for every move, and more in a larger cluster (open)](bugs/every-node-works-for-every-move.md)
 - [A disk that another program has filled counts as healthy, on and off (open)](bugs/full-disk-flaps.md)
-- [Full disks refused every delete while an image was written](bugs/full-disks-stop-deletes.md)
-- [`import` missed the zeros that a failed `BITFIELD` adds](bugs/import-misses-a-failed-bitfield.md)
+- [Full disks refuse every delete while an image is written (open)](bugs/full-disks-stop-deletes.md)
+- [`import` misses the zeros that a failed `BITFIELD` adds (open)](bugs/import-misses-a-failed-bitfield.md)
 - [`rejoin` could not be run again after an interruption, and `switch` then gave a false time](bugs/interrupted-standby-commands.md)
 - [After an update of the JDK, a node can't start Lua's process again (open)](bugs/jdk-update-stops-scripts.md)
 - [Many writes at once to large hashes are refused as busy (open)](bugs/many-large-hashes-are-refused.md)
 - [Subscribers missed messages while nothing failed](bugs/messages-lost-while-nothing-fails.md)
 - [A node whose link drops large packets counts as sound (open)](bugs/node-without-large-packets-counts-as-sound.md)
 - [A flood of small messages closed connections](bugs/publish-flood-closes-connections.md)
-- [A large purge filled the log's queue, and clients' writes were refused](bugs/purge-floods-the-log.md)
+- [A large purge fills the log's queue, and clients' writes are refused (open)](bugs/purge-floods-the-log.md)
 - [A transaction's repeat was answered before its time had come](bugs/repeat-of-a-transaction-answers-early.md)
 - [A restarted node never gets its redis-py clients back (open)](bugs/restarted-node-gets-no-cluster-clients.md)
 - [A rolling restart outruns a client's cache of names (open)](bugs/rolling-restart-outruns-name-cache.md)
@@ -586,13 +579,8 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [One slow disk makes conditional writes end uncertain (open)](bugs/slow-disk-holds-its-rounds.md)
 - [`status` takes a late answer for an outage (open)](bugs/status-takes-silence-for-an-outage.md)
 - [A node takes under 200 TLS connections a second (open)](bugs/tls-handshakes-use-one-thread.md)
-- [A node that vanishes from service discovery raised no alert](bugs/vanished-node-raises-no-alert.md)
+- [A node that vanishes from service discovery raises no alert (open)](bugs/vanished-node-raises-no-alert.md)
 - [`COPY` of a collection that had shrunk got no answer](bugs/copy-of-a-trimmed-collection-gets-no-answer.md)
 - [A node never caught up on a collection that had shrunk](bugs/trimmed-collections-never-catch-up.md)
-- [A disk that was given up brought back its map](bugs/given-up-disk-brings-back-its-map.md)
+- [A disk that was given up brought back its map (partly open)](bugs/given-up-disk-brings-back-its-map.md)
 - [No script ran where `/proc` is read-only](bugs/read-only-proc-stops-scripts.md)
-- [A debt beside an emptied index stopped the node](bugs/debt-of-an-empty-index.md)
-- [`export` kept a left-out key that the cluster had since written and deleted](bugs/export-keeps-a-deleted-key.md)
-- [A follower that was restarted in a split cut over beside a replaced primary](bugs/restarted-follower-forgets-a-replica.md)
-- [A node's restart, or a full broker, dropped scripts' messages](bugs/scripts-messages-lost-at-a-restart.md)
-- [A disk that recovers during another node's restart fails reads (open)](bugs/recovery-during-a-restart.md)

@@ -2,7 +2,7 @@
 
 **Verdict: kept, and the aim of 250 MB/s within the objective is missed.** On a quiet host a rebuild under 95,000 operations a second runs at 52 MB/s, with a worst read p99 of 5.2 ms. No gain is shown there.
 The gain is on a slow network: a restarted node was ready after 32 s, against 50, with a draft of these rules. On a model, copying there leaves its floor of 17 MB/s, and takes 69 to 88% of a link.
-This replaces the rule on slow windows in [pacing by idle time](copy-pace.md). [A later page](rebuild-pace.md) replaces its rules on busy loops and slow disks.
+This replaces the rule on slow windows in [pacing by idle time](copy-pace.md).
 
 ## What held a rebuild back
 

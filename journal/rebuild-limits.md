@@ -49,8 +49,6 @@ We kept the pacing. `lost` meets the objective by 0.2 ms, and no variant had bee
 
 ## A restart is not yet shown
 
-[A later run](dense-restart.md) replaces this estimate.
-
 A node of four cores with 100 million keys has 25 million in each shard. We opened one such store by itself, with the nodes' present JVM options.
 
 | Keys | Runs | Collector | The loop's CPU, s | Time, s |

@@ -1,6 +1,6 @@
 # Repair by digests
 
-Most of the calls that this page leaves are now [skipped on equal sums](repair-sums.md). Routine repair's buckets now [go by counter](pulls-that-end.md), and each page has a digest.
+Most of the calls that this page leaves are now [skipped on equal sums](repair-sums.md).
 
 ## The problem
 

@@ -75,7 +75,7 @@ A read uses the bound only with two votes under the old fence, which only A and 
 **The first draft listed before the reservation** ("List what a returning replica missed before it ends the seal"). If one of the pair then died, the key waited for that node, and three of `TrusteeScenariosTest`'s scenarios failed. They now pass unchanged.
 
 **Values stay after the fence.** A copy that is sealed out may take a version only if both others have it, or it could bring back a failed write. That costs a second call for each fetch.
-Besides, C gets no writes while it is out, so a paced fetch might never catch up. A rebuild [now copies first](rebuild-pace.md#copying-before-the-term-opens).
+Besides, C gets no writes while it is out, so a paced fetch might never catch up. A rebuild still opens its term at once.
 
 ## 2. A dead process
 

@@ -14,7 +14,7 @@ One run of 14bb35bb2: 256 Java clients, three nodes of four cores, 2 million Zip
 |---|---|---|---|---|---|
 | The whole load | 42 µs of server CPU an operation, at 15,500 ops/s a core | 19 µs, or 52,600 a core: a C program that only moves the same packets, measured earlier at 20,000 a core | The loops ran for 47 to 62% of the time | A loop: 17% in its own code, 37% in the kernel, 8% waiting for its core, 38% asleep until requests come | Probably popular keys: the three busiest loops ran 60 to 62%, and the median one 54% |
 | A read | 1.1 ms | Not measured. A bare echo at this rate filled the generator, and took 9.5 ms | 1.1 and 2.3 ms. The slowest 0.1% took 3.8 | No disk, since every value was cached. Up to 0.3 ms is the generator's own delay | Not traced one by one. A second's slowest read took 10 ms. Each node also paused for 9.4 ms (at most 13) every 16 s, which is 0.06% of the time |
-| A write | 4.4 ms | 0.35 ms: [a commit's calls in C](redis-generator.md#commits), without the network | 4.4 and 7.7 ms | A commit thread: 1% in its own code, 7% in the kernel, 9% waiting for its core. The disk took 0.19 ms for a write, and 0.13 for a flush | [Traced since](write-trace.md): its round trips, the wait for a commit, and that commit's calls |
+| A write | 4.4 ms | 0.35 ms: [a commit's calls in C](redis-generator.md#commits), without the network | 4.4 and 7.7 ms | A commit thread: 1% in its own code, 7% in the kernel, 9% waiting for its core. The disk took 0.19 ms for a write, and 0.13 for a flush | Not traced. The disk's own time is a seventh of it, so it mostly waits, for its round trips and for the next commit |
 | Cleaning and merging | 1% of the cores | The 95 MB/s that are stored | | The one disk wrote 199 MB/s, in 26,900 writes and 4,900 flushes a second | The worst second had a read p99 of 5.1 ms, and the next 4.3. Neither had steal time or a stall of the probe |
 
 A loop's time in the kernel is counted as sending, since it never calls the disk.

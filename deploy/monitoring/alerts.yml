@@ -13,17 +13,6 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} nodes are down, so some keys may have no quorum"}
-      # A node that service discovery has dropped has no `up` at all.
-      - alert: SteadytailNodeMissed
-        expr: max(steadytail_peers_silent) > 0 unless count(up{job="steadytail"} == 0)
-        for: 1m
-        labels: {severity: warning}
-        annotations: {summary: "A node does not answer its peers, though no target is down"}
-      - alert: SteadytailNotSealed
-        expr: steadytail_partitions_unsealed > 0
-        for: 15s
-        labels: {severity: critical}
-        annotations: {summary: "{{ $value }} partitions on {{ $labels.instance }} would not survive another restart"}
       - alert: SteadytailDataLossDecision
         expr: steadytail_partitions{stage="waiting_for_operator"} > 0
         labels: {severity: critical}
@@ -75,11 +64,6 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Cleaning on {{ $labels.instance }} is not keeping up"}
-      - alert: SteadytailUpkeepBehind
-        expr: steadytail_debt_share >= 1
-        for: 5m
-        labels: {severity: warning}
-        annotations: {summary: "The debt of {{ $labels.kind }} on {{ $labels.instance }} is past its bound"}
       - alert: SteadytailLeaseRunningOut
         expr: steadytail_lease_seconds < 60
         for: 15s

@@ -14,6 +14,6 @@ Logs and manifests are rewritten at a fixed length. The test had used a file of 
 A control file, the disk's limits and a cursor have one CRC each. Pages and `import` use unrelated hashes.
 A stopped node's real logs, manifests, cache and Raft file were then changed in ten ways: a flipped bit, and sectors that were swapped, zeroed, removed or cut off. No read was wrong, with one of the two other nodes paused.
 
-**Tests.** In `FolderMoveTest`, `aCopyIsRefusedIfAStoresFileWasWrittenInPlaceSince` and `aHandOverByThePreviousReleaseIsCheckedByItsCrcs`. `aStaleStoreFileIsNoticedInAHandOverByThePreviousRelease` is expected to fail.
+**Tests.** In `FolderMoveTest`, `aCopyIsRefusedIfAStoresFileWasWrittenInPlaceSince` and `aHandOverByThePreviousReleaseIsCheckedByItsCrcs`.
 
 **Cost.** SHA-256 takes more CPU than a CRC, so the files are now read on all cores. The `node adopt` of 0.5.0 refuses a folder that this release has handed over.

@@ -17,6 +17,6 @@ So one cut in 65,536 passed, and a file of 4,000 entries has about a hundred suc
 
 To 0.5.0 a seal is a checkpoint, and it reads only the last one, which is therefore written twice. Files of released versions have no seals, and open as they did, with the old weakness.
 
-**Tests.** In `ChainTest`, `entriesThatAreCutOutOrRepeatedWhereTheirChecksAgreeAreNoticed`, `everyRunOfPartsThatIsCutOutOrRepeatedIsNoticed` and `aRunOfThePreviousReleaseIsResumed`. `entriesThatAreCutOutOfABackupOfThePreviousReleaseAreNoticed` is expected to fail: such a file holds nothing else to check.
+**Tests.** In `ChainTest`, `entriesThatAreCutOutOrRepeatedWhereTheirChecksAgreeAreNoticed`, `everyRunOfPartsThatIsCutOutOrRepeatedIsNoticed` and `aRunOfThePreviousReleaseIsResumed`.
 
 **Cost.** 30 bytes for each checkpoint, one more copy of the cursor, and a multiplication for each entry.

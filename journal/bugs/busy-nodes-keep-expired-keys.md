@@ -1,13 +1,11 @@
-# Busy nodes stopped purging, so expired keys filled the index
+# Busy nodes stop purging, so expired keys fill the index (open)
 
 **Found by** an independent tester (a model), on release 0.5.0.
 
-**How it showed.** Three nodes of one core took 10,000 new keys a second, each of which expired after a second, beside as many reads as they could serve. Almost no tombstone was purged. After six minutes the indexes were full, and over 300,000 new keys were refused. With few reads, purging kept up.
+**How it shows.** Three nodes of one core took 10,000 new keys a second, each of which expired after a second, beside as many reads as they could serve. Almost no tombstone was purged. After six minutes the indexes were full, and over 300,000 new keys were refused. With few reads, purging kept up.
 
-**Cause.** Each step of a `Proof` waits for a round of repair on all three members. A round takes several turns of two loops, eight ran at a time, and a busy loop's turns are long. Slices got 200 µs of each such turn, whatever their floor, and the sweep of expired keys got one slice.
-Nothing gave that work more as it fell behind. The rounds also listed far more keys than they had to.
+**Cause,** by reading. Each step of a `Proof` waits for a pull that reaches the head of both peers' logs. Each replica makes its own tombstones for expired keys, so digests differ, and those pulls list every key. They are routine repair, which gets only 200 µs in each turn of a busy loop. Nothing raises its urgency as the index fills.
 
-**Fix.** Repair, expiry and purging are [debts with bounds](../debts.md), and their work gets more as it nears them. With that alone the tester's case kept none of 826,900 old keys, and refused none.
-[Pulls also end, and list less](../pulls-that-end.md).
+No fix has been tried.
 
-**Tests.** `UpkeepDebtTest.busyNodesPurgeExpiredKeys`, which needs the cheaper pulls, since its pages have four keys. `busyNodesWithManyPartitionsKeepTheirDebtsInBounds`, `aBusyPartitionOnSlowDisksSweepsAsFastAsItsKeysExpire` and the scheduler's `DebtTest` need the debts.
+**Test.** `UpkeepDebtTest.busyNodesPurgeExpiredKeys`, which is expected to fail. Tasks take no simulated time, so it stands in for a busy loop with one that runs only every 5 ms. Its pages and eras are short. With a twentieth of the writes, the same loops purge in time.

@@ -18,7 +18,7 @@
 | Node ids | They follow from the name, so a map that goes back gives no id to another node |
 | Disk numbers | None recurs, but the returning map could list higher ones for the live nodes. They all exited, so no side was serving, which the new random seeds showed. A restored folder now takes a number above the count of seconds. If its clock is wrong, such a node still exits once, and its copy is kept |
 
-The map had [two more gaps](given-up-disk-brings-back-its-map.md).
+The map had [two more gaps](given-up-disk-brings-back-its-map.md), and one is open.
 
 ## What lost
 

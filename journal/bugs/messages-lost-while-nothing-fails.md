@@ -54,10 +54,13 @@ Another independent tester (a model) found that in the fix above. With over 7 s 
 
 **Test.** `ScriptMessagesTest.aStopWaitsOnlySoLongForThemBeforeItSendsTheScriptsReplies`.
 
-## A node's restart dropped them
+## A node's restart drops them: open
 
-That, and a broker that dropped them past 128 MiB, have [a page of their own](scripts-messages-lost-at-a-restart.md).
+The same tester restarted three nodes in turn, under scripts of 1,000 messages. Of about 3,000 scripts that succeeded, 14 and 10 lost all their messages, and none did without restarts.
+By reading, `BrokerLink.onDown` gives up even the requests that it never sent. The cure to try is to hand those back to their route. It has no test yet.
 
 ## Not shown, and not mended
+
+A broker still drops scripts' messages past 128 MiB. Each process can add about 1 MiB of small ones, or 3 MiB of the largest, to 64 MiB of plain ones. So that takes over 20 processes.
 
 A messenger still matches a whole read against its own patterns in one turn. With thousands of patterns and a flood that they hear, it could miss 8 s of heartbeats.

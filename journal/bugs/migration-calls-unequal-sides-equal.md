@@ -15,7 +15,7 @@ Each test failed without its fix.
 
 **Cost.** A cutover beside a dead replica needs `--stopped`, which `import` now takes too. One existing test gives it for an address that a replica names, and where nothing listens. An import can leave one more key in the cluster. `export` also copies again when a primary gets its first replica, since that changes the id.
 
-Two more cases were cured later: [a restarted follower](restarted-follower-forgets-a-replica.md), and [a left-out key that the cluster has had and lost](export-keeps-a-deleted-key.md).
+**What is left.** A follower that is restarted during a split never learns of a replica that Redis has stopped listing. A left-out key that the cluster gains and loses before any export has seen it is spared, so its old value stays in Redis. Both have an expected failure in `MigrationIT`. The first could be cured by keeping the known servers in the cluster, and has not been tried.
 
 **A failed attempt.** At first an import replaced the names that were noted for its pattern. A second tester (a model) showed that an import of another database then emptied them. Now only an export removes a name.
 

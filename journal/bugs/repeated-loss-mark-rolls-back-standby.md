@@ -14,7 +14,4 @@ A loss that has no name goes on under its mark, so the cursors of 0.5.0 stay goo
 **Cost.** The feed gives names only for losses since cluster version 5, since a replica of 0.5.0 would give the mark, and the two votes would never combine. Below it, the mark's free bits take some of the order's token, or of the time. Two losses there share a mark by a chance of one in 16,000, or in a few hundred if both are forced adoptions after a counted loss.
 A consumer that reads in the moment before the members have settled on a name lists the partition twice.
 
-**Why that chance stays until `upgrade finish`.** A node of 0.5.0 works a mark out from the restored folders alone, so it repeats one whatever this release does. This release can vary only the 16 free bits: each step of the rest uses up one of 400 leaps of the eras, after which purges are no longer safe.
-A consumer could instead save the name of the map's [branch](given-up-disk-brings-back-its-map.md) in its cursor. That was not built. It is a new format, which 0.5.0 must still read until then, and a leader of 0.5.0 starts no branch.
-
-**Tests.** `aMirrorStopsAtALossThatRepeatsAMark` and `aConsumerListsAgainAtALossThatRepeatsAMark`, in `RestoredSourceScenariosTest`. `aConsumerListsAgainAtARepeatedMarkThoughLossesHaveNoNamesYet` gives two losses one mark below version 5, and is expected to fail.
+**Tests.** `aMirrorStopsAtALossThatRepeatsAMark` and `aConsumerListsAgainAtALossThatRepeatsAMark`, in `RestoredSourceScenariosTest`.

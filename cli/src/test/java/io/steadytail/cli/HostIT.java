@@ -161,34 +161,6 @@ class HostIT {
     }
   }
 
-  @Test
-  void aPinnedShardCommitsOnAnyCoreOfItsNode() throws Exception {
-    try (var cluster = new TestCluster(dir)) {
-      cluster.up("--set", "shards=2");
-      cluster.kill(0);
-      String twoCores =
-          "taskset -c $(awk '/Cpus_allowed_list/ { split($2, n, /[-,]/); print n[1] \",\" n[2] }'"
-              + " /proc/self/status) \"$@\"";
-      Shell.run("bash", "-c", twoCores, "-", Shell.STEADYTAIL, "up", "--dir", dir, "--no-wait")
-          .succeeded();
-      long pid = cluster.pid(0);
-      Shell.eventually(
-          () ->
-              assertThat(coresOf(pid, "io-shard-0-writ"))
-                  .singleElement()
-                  .asString()
-                  .matches("\\d+[-,]\\d+"));
-      assertThat(coresOf(pid, "shard-0")).singleElement().asString().matches("\\d+");
-    }
-  }
-
-  private static List<String> coresOf(long pid, String thread) {
-    String script =
-        "grep -l \"^Name:.$2\" /proc/$1/task/*/status"
-            + " | xargs -r awk '/Cpus_allowed_list/ { print $2 }'";
-    return Shell.run("bash", "-c", script, "-", pid, thread).output().lines().toList();
-  }
-
   private static int niceness(long pid, String thread) {
     return Shell.run("ps", "-L", "-o", "ni=,comm=", "-p", pid)
         .output()

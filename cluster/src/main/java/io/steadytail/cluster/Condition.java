@@ -14,7 +14,6 @@ import io.steadytail.core.Release;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.map.Follow;
-import io.steadytail.protocol.map.MapHistory;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.Contact;
@@ -137,7 +136,7 @@ final class Condition {
 
   /** The shards answer after they have seen this version, and after they opened if they had. */
   private void report(JsonNode figures, Consumer<Report> to) {
-    MapHistory history = maps.current().history();
+    long version = maps.current().version();
     boolean wasStarted = started;
     Consumer<List<ShardStatus>> answer =
         shards -> {
@@ -146,8 +145,7 @@ final class Condition {
               new Report(
                   maps.identity().id(),
                   Release.VERSION,
-                  history.version(),
-                  history,
+                  version,
                   wasStarted,
                   wasStarted || maps.identity().hasLatestDisk()
                       ? null
@@ -169,10 +167,6 @@ final class Condition {
                   heldVersion.state(),
                   site.node().indexLimit(),
                   site.node().lacksLua(),
-                  shards.stream().mapToInt(ShardStatus::unsealed).sum(),
-                  site.node().debts().stream()
-                      .filter(debt -> debt.size() > 0 && debt.share() >= 1)
-                      .toList(),
                   figures));
         };
     site.node().inspect(answer);

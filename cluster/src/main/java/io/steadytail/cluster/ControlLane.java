@@ -94,7 +94,7 @@ public final class ControlLane implements Receiver {
             others,
             settings.name(),
             site.life(),
-            seats,
+            seats::token,
             new Verdict());
     rebuilder =
         new Rebuilder(
@@ -234,8 +234,7 @@ public final class ControlLane implements Receiver {
             admission.self().withDisk(identity.disk()),
             identity.map(),
             seats.token(),
-            participant != null && participant.isLed(),
-            participant != null && participant.lease().isInForce());
+            participant != null && participant.isLed());
   }
 
   private void tellLife(Link link, @Nullable String client) {

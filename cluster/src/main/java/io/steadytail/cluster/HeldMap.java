@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.steadytail.cluster.join.Identity;
 import io.steadytail.cluster.join.SpareMap;
-import io.steadytail.cluster.wire.Control;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
@@ -34,7 +33,6 @@ final class HeldMap {
   private final SpareMap spare;
   private final MapFeed feed;
   private final Consumer<ClusterMap> onChange;
-  private final Runnable onLeftBehind;
   private Identity identity;
   private ClusterMap saved;
   private boolean unsaved;
@@ -54,15 +52,13 @@ final class HeldMap {
       SavedFile<Identity> file,
       SpareMap spare,
       Identity identity,
-      Consumer<ClusterMap> onChange,
-      Runnable onLeftBehind) {
+      Consumer<ClusterMap> onChange) {
     this.loop = loop;
     this.file = file;
     this.spare = spare;
     this.identity = identity;
     saved = identity.map();
     this.onChange = onChange;
-    this.onLeftBehind = onLeftBehind;
     feed = new MapFeed(loop);
     feed.publish(identity.map());
     spare.keep(identity.map());
@@ -84,15 +80,12 @@ final class HeldMap {
   void offer(ClusterMap map) {
     if (identity.mayAdopt(map)) {
       replace(map);
-    } else if (identity.isLeftBehindBy(map)) {
-      onLeftBehind.run();
     }
   }
 
   private void replace(ClusterMap map) {
     boolean urgent =
         !map.members().equals(current().members())
-            || !map.isOnBranchOf(current())
             || Generation.of(map.version()) != Generation.of(current().version());
     identity = identity.withMap(map);
     rivals.clear();
@@ -159,9 +152,7 @@ final class HeldMap {
   }
 
   void onDelta(Link link, MapDelta delta) {
-    if (delta.history().hasPartedFrom(current().history())) {
-      askWhoServes(link);
-    } else if (delta.advances(current())) {
+    if (delta.advances(current())) {
       ClusterMap next = delta.applyTo(current());
       // The sender may have meant it for a forked map that we have since left.
       if (delta.placements().values().stream()
@@ -171,11 +162,6 @@ final class HeldMap {
     } else if (delta.to() > current().version() && delta.from() != MapDelta.NOTHING) {
       link.send(position());
     }
-  }
-
-  /** For a node whose map has parted from this one. Its answer may make this node give way. */
-  void askWhoServes(Link link) {
-    link.send(new Control.Recall(position().digest()));
   }
 
   void serve(Link link, Follow follow) {

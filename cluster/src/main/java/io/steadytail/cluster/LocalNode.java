@@ -1,7 +1,6 @@
 package io.steadytail.cluster;
 
 import io.steadytail.cluster.wire.IndexLimit;
-import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -10,7 +9,6 @@ import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Lease;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -53,9 +51,6 @@ public interface LocalNode {
   boolean lacksLua();
 
   Strain strain();
-
-  /** One of each kind, for all its shards. */
-  Collection<Debt> debts();
 
   IndexLimit indexLimit();
 

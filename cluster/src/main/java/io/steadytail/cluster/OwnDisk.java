@@ -123,8 +123,7 @@ final class OwnDisk {
   }
 
   private void ask(long number) {
-    host.ask(
-        new AskNumber(maps.identity().id(), number, site.life(), false, site.spare().isForced()));
+    host.ask(new AskNumber(maps.identity().id(), number, site.life(), false));
   }
 
   /** It would get no number, but links that are still open would keep leading to it. */

@@ -1,14 +1,11 @@
 package io.steadytail.cluster;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.cluster.join.Doorman;
 import io.steadytail.cluster.join.Ending;
 import io.steadytail.cluster.join.Identity;
-import io.steadytail.cluster.join.PartedMaps;
-import io.steadytail.cluster.join.PartedMaps.Side;
 import io.steadytail.cluster.lead.Leader;
 import io.steadytail.cluster.lead.RollCall;
 import io.steadytail.cluster.lease.LeaseKeeper;
@@ -21,7 +18,6 @@ import io.steadytail.cluster.wire.Control.Roll;
 import io.steadytail.cluster.wire.Outlook;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.protocol.map.ClusterMap;
-import io.steadytail.protocol.map.MapHistory;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
@@ -59,7 +55,6 @@ final class Participant {
   private boolean opening;
   private boolean ended;
   private long ledUntilNanos;
-  private long firstLeaseMillis = PartedMaps.NEVER;
   private long callsToRemoved;
   private long callsInDoubt;
 
@@ -75,7 +70,7 @@ final class Participant {
     this.file = file;
     self = identity.member();
     ledUntilNanos = site.loop().nowNanos();
-    maps = new HeldMap(site.loop(), file, site.spare(), identity, this::onMap, this::onLeftBehind);
+    maps = new HeldMap(site.loop(), file, site.spare(), identity, this::onMap);
     disk = new OwnDisk(site, maps, new DiskHost());
     lease =
         new LeaseKeeper(
@@ -169,20 +164,16 @@ final class Participant {
 
   void onControl(Link link, Control message) {
     switch (message) {
-      case Control.Hello hello when isStranger(hello, hello.self()) -> refuseIfGivenUp(link, hello);
-      case Control _ when message.hasPartedFrom(maps.current()) -> maps.askWhoServes(link);
-      case Control.Recalled other -> onRecalled(other);
       case Roll roll when roll.clusterId().equals(maps.current().clusterId()) -> {
         maps.follow(link, roll.outlook().mapVersion());
         onRoll(roll, link::send);
       }
       case Present present -> rollCall.onPresent(present);
       case Control.Envelope envelope -> seats.onEnvelope(envelope);
-      case Control.Claim(Member node, _) when maps.isOutdated(link, node) -> {}
-      case Control.Claim claim when isStranger(claim, claim.self()) -> {}
-      case Control.Claim(Member node, _) when !isListed(node) ->
+      case Control.Claim(Member node) when maps.isOutdated(link, node) -> {}
+      case Control.Claim(Member node) when !isListed(node) ->
           tellLeader(new Control.Hello(node, ClusterName.NONE, 0, true));
-      case Control.Claim(Member node, _) -> maps.onClaim(link, node);
+      case Control.Claim(Member node) -> maps.onClaim(link, node);
       case Control.Invite invite -> seats.onInvite(invite);
       case Control.Description description when leader != null -> leader.onRequest(description);
       case Control.Hello hello when !hello.relayed() -> {
@@ -243,56 +234,12 @@ final class Participant {
   }
 
   private void onRoll(Roll roll, Consumer<Present> up) {
-    if (roll.hasPartedFrom(maps.current())) {
-      return; // This node's own seat has taken its log from a disk that was given up.
-    }
     condition.onOutlook(roll.outlook());
     if (roll.outlook().steady()) {
       ledUntilNanos = site.loop().nowNanos() + LEAD_NANOS;
     }
     seats.onSeatsListed(roll.outlook().seats());
     rollCall.onRoll(roll, up);
-  }
-
-  /**
-   * The stores have run under a map that may be the higher, so it takes a new start to leave it.
-   */
-  private void onRecalled(Control.Recalled other) {
-    ClusterMap theirs = other.map();
-    Side own = new Side(maps.current(), lease.isInForce());
-    if (theirs == null
-        || !new PartedMaps(own, new Side(theirs, other.hasLease()), firstLeaseMillis).givesWay()) {
-      return;
-    }
-    Identity next = maps.identity().givingWayTo(theirs);
-    if (next == null) {
-      onLeftBehind();
-    } else {
-      seats.retire();
-      maps.amend(_ -> next);
-      endOnceSaved(self.name() + "'s disk was given up. At its next start it rejoins the cluster");
-    }
-  }
-
-  private void onLeftBehind() {
-    end(PartedMaps.leftBehindMessage(self.name()), Ending.REPLACED);
-  }
-
-  /** Whether a node is from another history. To list it would give a given-up disk a vote. */
-  private boolean isStranger(Control request, Member node) {
-    MapHistory theirs = request.history();
-    return request.hasPartedFrom(maps.current())
-        || (theirs != null
-            && !theirs.last().equals(maps.current().history().last())
-            && maps.current().member(node.id()) == null);
-  }
-
-  private void refuseIfGivenUp(Link link, Control.Hello hello) {
-    if (lease.isInForce()
-        && maps.current().history().seemsLaterThan(requireNonNull(hello.history()))) {
-      String reason = PartedMaps.leftBehindMessage(hello.self().name());
-      link.send(new Control.Refusal(reason, Control.Refusal.Kind.REPLACED));
-    }
   }
 
   private boolean isListed(Member node) {
@@ -375,22 +322,13 @@ final class Participant {
     site.end(reason, ending);
   }
 
-  private void endOnceSaved(String reason) {
-    if (!ended) {
-      ended = true;
-      disk.stop();
-      lease.stop();
-      site.afterSaving(file, () -> end(reason, Ending.REFUSED));
-    }
-  }
-
   /** A node that nobody calls may be cut off, removed or leaderless, so it asks around. */
   private void tick() {
     if (ended) {
       return;
     }
     if (condition.outlook() == null) {
-      askAround(new Control.Claim(self.withDisk(maps.identity().disk()), maps.current().history()));
+      askAround(new Control.Claim(self.withDisk(maps.identity().disk())));
     }
     disk.remindMap();
     ClusterName name = site.settings().name();
@@ -479,7 +417,11 @@ final class Participant {
 
     @Override
     public void end(String reason) {
-      endOnceSaved(reason);
+      if (!ended) {
+        ended = true;
+        lease.stop();
+        site.afterSaving(file, () -> Participant.this.end(reason, Ending.REFUSED));
+      }
     }
   }
 
@@ -501,7 +443,6 @@ final class Participant {
 
     @Override
     public void onLease(Lease latest) {
-      firstLeaseMillis = Math.min(firstLeaseMillis, site.loop().wallMillis());
       site.node().onLease(latest);
     }
   }

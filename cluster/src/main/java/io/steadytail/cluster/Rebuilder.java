@@ -71,7 +71,7 @@ final class Rebuilder {
     Recalled own = self.get();
     if (own != null) {
       boolean known = requireNonNull(own.map()).digest() == recall.digest();
-      link.send(known ? new Recalled(own.self(), null, own.token(), own.led(), own.leased()) : own);
+      link.send(known ? new Recalled(own.self(), null, own.token(), own.led()) : own);
     }
   }
 

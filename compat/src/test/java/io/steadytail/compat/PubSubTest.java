@@ -29,8 +29,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -363,55 +361,6 @@ class PubSubTest {
       assertThat(client.call("PUBSUB NUMSUB" + " c".repeat(1001))).contains("at most 1,000");
       assertThat(client.call("PUBSUB NUMSUB ok")).endsWith(":0\r\n");
     }
-  }
-
-  @Order(Integer.MAX_VALUE - 1)
-  @Test
-  @Timeout(300)
-  void orderlyRestartsLoseNoneOfScriptsMessages() throws Exception {
-    for (int node = 0; node < 3; node++) {
-      ProcessHandle process = ProcessHandle.of(cluster.pid(node)).orElseThrow();
-      var busy = new CountDownLatch(8);
-      try (var threads = Executors.newCachedThreadPool()) {
-        List<Future<Integer>> rounds = new ArrayList<>();
-        for (int i = 0; i < 8; i++) {
-          String channel = "restart:" + node + ":" + i;
-          rounds.add(threads.submit(() -> publishAndHear(channel, busy, process)));
-        }
-        boolean allHeard = busy.await(60, TimeUnit.SECONDS);
-        process.destroy();
-        for (Future<Integer> each : rounds) {
-          assertThat(each.get()).isPositive();
-        }
-        assertThat(allHeard).isTrue();
-      } finally {
-        process.onExit().join();
-        cluster.start(node);
-      }
-      cluster.awaitHealthy();
-    }
-  }
-
-  /** Returns how many scripts succeeded. The subscriber must hear all of each, in order. */
-  private int publishAndHear(String channel, CountDownLatch busy, ProcessHandle node)
-      throws IOException {
-    String script = "for i = 1, 1000 do redis.call('PUBLISH', KEYS[1], ARGV[1] .. ':' .. i) end";
-    int succeeded = 0;
-    try (var writer = new RawConnection(cluster.sparePort);
-        var reader = new RawConnection(cluster.sparePort)) {
-      reader.call("SUBSCRIBE " + channel);
-      for (int round = 0; node.isAlive(); round++) {
-        if (!writer.call(framed("EVAL", script, "1", channel, "" + round)).startsWith("-")) {
-          for (int i = 1; i <= 1000; i++) {
-            assertThat(reader.reply()).endsWith("\n" + round + ":" + i + "\r\n");
-          }
-          if (++succeeded == 1) {
-            busy.countDown();
-          }
-        }
-      }
-    }
-    return succeeded;
   }
 
   @Order(Integer.MAX_VALUE)

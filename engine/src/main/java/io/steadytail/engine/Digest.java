@@ -4,15 +4,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands for some entries and records that a store durably holds, so that a peer need not list
- * them. They fall into buckets, and each bucket has a sum of keyed hashes of its keys and versions.
+ * them. Keys fall into buckets, and each bucket has a sum of keyed hashes of its keys and versions.
  *
  * @param salt keys the hash. It is drawn after the entries were written, so no writer can choose
  *     keys whose sums collide
- * @param bounds the ranks at which the buckets after the first begin, as {@link Digests} ranks
- *     entries. If there are none, a key's hash gives its bucket
  * @param range if given, all entries of these keys count. Otherwise the latest changes do
  */
-public record Digest(long salt, long[] sums, long[] bounds, @Nullable Range range) {
+public record Digest(long salt, long[] sums, @Nullable Range range) {
   /** Places in {@link KeyOrder}, the second excluded. */
   public record Range(long from, long to) {
     public Range {
@@ -23,8 +21,8 @@ public record Digest(long salt, long[] sums, long[] bounds, @Nullable Range rang
   }
 
   public Digest {
-    if (sums.length == 0 || (bounds.length > 0 && bounds.length != sums.length - 1)) {
-      throw new IllegalArgumentException("a digest needs one sum for each bucket");
+    if (sums.length == 0) {
+      throw new IllegalArgumentException("a digest has no sums");
     }
   }
 }

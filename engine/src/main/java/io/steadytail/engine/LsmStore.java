@@ -209,13 +209,9 @@ public final class LsmStore implements WritableStore, AutoCloseable {
     // The value's size is not known yet, and a later refusal would leave the outcome uncertain.
     boolean mayBeRefused = parts.ahead.isBackedUp(Work.FOREGROUND);
     return room == Put.ACCEPTED
-            && (tombstone ? parts.supply.isSpent() : mayBeRefused || refusesForDebt())
+            && (tombstone ? parts.supply.isSpent() : mayBeRefused || parts.debt.refusesValue())
         ? Put.BUSY
         : room;
-  }
-
-  private boolean refusesForDebt() {
-    return parts.device.refusesForDebt() || parts.debt.refusesValue();
   }
 
   @Override

@@ -15,7 +15,6 @@ import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.log.HighWater;
 import io.steadytail.engine.log.LogReplay;
 import io.steadytail.engine.log.Segment;
-import io.steadytail.engine.log.SegmentSupply.Leftover;
 import io.steadytail.engine.runs.RunLoader;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -45,7 +44,7 @@ final class Recovery {
   /** A dense store has tens of thousands of files. */
   private static final int OPENED_AT_ONCE = 16;
 
-  private record Found(DiskFile file, long sizeBytes, @Nullable Label label) {}
+  private record Found(DiskFile file, @Nullable Label label) {}
 
   private final Map<String, Found> unclaimed = new TreeMap<>();
   private final Set<Label> labels = new HashSet<>();
@@ -108,7 +107,7 @@ final class Recovery {
                   if (ManifestFiles.isCopy(name)) {
                     device.close(file);
                   } else {
-                    unclaimed.put(name, new Found(file, file.sizeBytes(), label));
+                    unclaimed.put(name, new Found(file, label));
                   }
                   checkNextLabel(left, then);
                 }),
@@ -160,11 +159,11 @@ final class Recovery {
     var segment = new Segment(info, file);
     if (found != null && !info.hot()) {
       // One that was still growing is short. Being suspect, it is emptied and never recycled.
-      segment.cutTo(found.sizeBytes);
+      segment.cutTo(found.file.sizeBytes());
     }
     if (found == null
         || found.label == null
-        || found.sizeBytes < (long) info.sectors() * Sectors.BYTES) {
+        || found.file.sizeBytes() < (long) info.sectors() * Sectors.BYTES) {
       segment.markSuspect();
     }
     parts.segments.add(segment);
@@ -218,7 +217,7 @@ final class Recovery {
       catalog.save(this::finish);
     } else {
       // On a full disk, only the files that were the reserve have room for the image.
-      List<Leftover> reserve = parts.space.isNearlyFull() ? takeLeftovers() : List.of();
+      List<String> reserve = parts.space.isNearlyFull() ? takeLeftovers() : List.of();
       parts.supply.adoptAll(reserve, () -> parts.runs.startOver(this::finish));
     }
   }
@@ -256,7 +255,7 @@ final class Recovery {
   }
 
   /** The files that the manifest doesn't list, and that may be used again. */
-  private List<Leftover> takeLeftovers() {
+  private List<String> takeLeftovers() {
     // Without its manifest, nothing says that another store's file is not needed (R11).
     int unlisted = unclaimed.size();
     unclaimed.values().removeIf(this::isAnotherStores);
@@ -265,14 +264,14 @@ final class Recovery {
           "{} data files belong to a store whose manifest is lost. They are left unused.",
           unlisted - unclaimed.size());
     }
-    var leftovers = new ArrayList<Leftover>();
+    var leftovers = new ArrayList<String>();
     unclaimed.forEach(
         (name, found) -> {
           // Without a journal, a rename that was cut off can leave one file under two names.
           if (found.label != null && sharedLabels.contains(found.label)) {
             device.delete(name);
           } else {
-            leftovers.add(new Leftover(name, found.sizeBytes));
+            leftovers.add(name);
           }
         });
     unclaimed.clear();

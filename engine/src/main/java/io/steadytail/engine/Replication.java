@@ -42,7 +42,7 @@ public final class Replication {
     this.writes = writes;
     index = parts.index;
     entries = index.entries;
-    digests = new Digests(parts);
+    digests = new Digests(index);
   }
 
   /** Call it once the folder is recovered. */
@@ -53,16 +53,6 @@ public final class Replication {
   /** The end of durable history. */
   public Position head() {
     return parts.catalog.positionAt(parts.memtable.sequence());
-  }
-
-  /** Its sequence number, which unlike a position is not for other stores. */
-  public long headSequence() {
-    return parts.memtable.sequence();
-  }
-
-  /** Sets one at the head, for a listing that has got so far. The caller must close it. */
-  public FinishLine finishLine(int partition, long afterSequence) {
-    return new FinishLine(index, partition, afterSequence, headSequence());
   }
 
   /** Tells this opening of the store from every other. */
@@ -142,15 +132,13 @@ public final class Replication {
 
   private Changes page(long sequence, int limit, Predicate<IntPredicate> walk) {
     var found = new ArrayList<Entry>();
-    var room = new PageRoom(limit);
     long[] reached = {sequence};
     boolean last =
         walk.test(
             ref -> {
-              if (room.isFull()) {
+              if (found.size() >= limit) {
                 return false;
               }
-              room.take(entries.keyBytes(ref));
               reached[0] = entries.sequence(ref);
               return found.add(entries.entry(ref, entries.key(ref)));
             });
@@ -275,11 +263,9 @@ public final class Replication {
   }
 
   /**
-   * How many of so many entries may be purged now. Clients' writes queue behind removals, so only
-   * about half a commit of those may wait for the log.
-   *
-   * <p>A run counts only once the removals before it are in the log. On a full disk it may hold the
-   * last blank file, so they must fit in the files that the log has in hand.
+   * How many of so many entries may be purged now. A run counts only once the removals before it
+   * are in the log. On a full disk it may hold the last blank file, so they must fit in the files
+   * that the log has in hand.
    */
   public int roomToPurge(int entries) {
     return writes.roomToRemove(entries);

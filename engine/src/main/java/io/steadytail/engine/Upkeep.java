@@ -1,7 +1,6 @@
 package io.steadytail.engine;
 
 import io.steadytail.core.pace.Cost;
-import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Work;
 
 /** Starts background work when it is due, and tells the pacer how much is owed. */
@@ -89,7 +88,6 @@ final class Upkeep {
     sweepDropped();
     compact();
     parts.debt.tick();
-    parts.device.owe(debtOfImages());
     parts.device.after(parts.settings.tickNanos(), this::tick);
   }
 
@@ -109,16 +107,6 @@ final class Upkeep {
     parts.runs.mergeIfDue();
     parts.cleaner.poll();
     parts.device.reportDebt(urgency());
-  }
-
-  /** Its bound is three times the size at which runs are merged, and at least some segments. */
-  private Debt debtOfImages() {
-    double pressure = Math.max(1, parts.runs.mergePressure());
-    double dueAtBytes = parts.runs.sizeBytes() / pressure;
-    long excess = parts.runs.sizeBytes() - (long) dueAtBytes;
-    double bound = Math.max(2 * dueAtBytes, 4.0 * parts.settings.maxSegmentBytes());
-    var debt = new Debt(Debt.Kind.IMAGES, excess, 0, excess / bound, 0, 0);
-    return parts.space.isFull() ? debt.allHeld() : debt;
   }
 
   private boolean tailHoldsFinishedSegment() {

@@ -38,7 +38,6 @@ final class Writes {
   private final Index index;
   private final Entries entries;
   private long lastSequence;
-  private long queuedRemovalBytes;
   private boolean drawsOnReserve;
 
   Writes(Parts parts) {
@@ -295,7 +294,6 @@ final class Writes {
     byte[] key = removal.key();
     parts.memtable.apply(removal);
     parts.log.append(removal, Work.COMPACTION);
-    queuedRemovalBytes += ChangeCodec.maxBytes(removal);
     if (index.hasPages(partition)
         && paged.rootOf(partition, key, PagedValues.View.DURABLE) != null) {
       pageSweep.suspect(partition, key);
@@ -304,10 +302,6 @@ final class Writes {
 
   /** See {@link Replication#roomToPurge}. */
   int roomToRemove(int most) {
-    if (queuedRemovalBytes >= 2L * parts.settings.sliceBytes()
-        || parts.log.isBackedUp(Work.COMPACTION)) {
-      return 0;
-    }
     long bytes = parts.supply.assuredLogBytes() - parts.log.pendingBytes();
     return Math.clamp(bytes / MAX_REMOVAL_BYTES, 0, most);
   }
@@ -334,9 +328,7 @@ final class Writes {
     } else if (change instanceof Change.Drop) {
       parts.memtable.apply(change);
       index.veil(-1, change.partition());
-    } else if (change instanceof Change.Remove) {
-      queuedRemovalBytes -= ChangeCodec.maxBytes(change);
-    } else {
+    } else if (!(change instanceof Change.Remove)) {
       parts.memtable.apply(change);
     }
   }

@@ -202,44 +202,6 @@ class EmptyingTest {
     awaitRoomForValues();
   }
 
-  /** Paced steps are so slow that an image would take minutes, as one of many gigabytes does. */
-  @ParameterizedTest
-  @CsvSource({"1000, 20000, false", "1000, 20000, true", "200, 60000, false", "20, 200000, true"})
-  void deletesNeverWaitForAnImage(int keyBytes, int keys, boolean restarts) {
-    names = "%0" + keyBytes + "d";
-    store(1, keys, _ -> 16);
-    rig.rest(30);
-    fillDisk(true);
-    rig.sliceDelayNanos = _ -> 20_000_000;
-    if (restarts) {
-      rig.powerCycle();
-      rig.rest(1);
-    }
-    long written = rig.store.stats().writtenBytes();
-    int refused = 0;
-    int perTurn = keys / 2000;
-    for (int key = 0; key < 3 * keys; key++) {
-      if (rig.store.room(false, true) == Put.ACCEPTED) {
-        rig.put(key % PARTITIONS, name(key % keys), null);
-      } else {
-        refused++;
-      }
-      if (key % perTurn == 0) {
-        rig.world.runFor(Duration.ofMillis(20));
-      }
-    }
-
-    assertThat(refused).as("refused deletes").isZero();
-    assertThat(rig.store.stats().writtenBytes() - written)
-        .as("bytes written")
-        .isLessThan(3L * keys * (keyBytes + 36) * 16);
-    rig.sync();
-    rig.powerCycle();
-    assertThat(rig.store.integrity().hasLostKeys()).isFalse();
-    assertThat(rig.store.stats().values()).isZero();
-    assertThat(rig.store.stats().tombstones()).isEqualTo(keys);
-  }
-
   private long unlistedRuns() {
     return rig.disk.fileNames().stream().filter(name -> name.startsWith("run-")).count()
         - rig.store.stats().runs();

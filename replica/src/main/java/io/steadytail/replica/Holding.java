@@ -6,7 +6,6 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.partition.Doubt;
-import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Acceptance;
@@ -82,7 +81,7 @@ final class Holding {
       open();
     } else {
       state.markDamaged();
-      keepsCopy = Partition.hasItems(shard.store(), id);
+      keepsCopy = Holdings.hasItems(shard.store(), id);
     }
   }
 
@@ -411,7 +410,7 @@ final class Holding {
 
   private boolean mayHaveItems() {
     return replica == null
-        ? Partition.hasItems(shard.store(), id)
+        ? Holdings.hasItems(shard.store(), id)
         : replica.hasItems() || replica.partition.ingest.hasCopied();
   }
 
@@ -476,7 +475,7 @@ final class Holding {
 
   private boolean isLeftOut(Succession rules) {
     return rules.wasLeftOutOfLoss(shard.store().replication(), id, state.watermarks().loss())
-        && Partition.hasItems(shard.store(), id);
+        && Holdings.hasItems(shard.store(), id);
   }
 
   private void settleDoubts(Rivals rivals, boolean whole) {
@@ -561,7 +560,7 @@ final class Holding {
       if (replica == null && namesSelf(placement)) {
         Invariant.check(state.isBad(), "a copy that was out of the partition is known bad");
         keepsCopy = false;
-        if (Partition.hasItems(shard.store(), id)) {
+        if (Holdings.hasItems(shard.store(), id)) {
           state.markOldCopy();
         }
         open();

@@ -67,6 +67,11 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     recover(files);
   }
 
+  static boolean hasItems(Store store, int partition) {
+    Store.PartitionSize size = store.size(partition);
+    return size.values() + size.tombstones() + store.size(Records.of(partition)).values() > 0;
+  }
+
   @Nullable Replica of(int partition) {
     return partition >= 0 && partition < byPartition.length ? byPartition[partition] : null;
   }
@@ -320,7 +325,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
           holding.save();
         }
         holding.onMap(mapped);
-      } else if (Partition.hasItems(store, partition)) {
+      } else if (hasItems(store, partition)) {
         // Damage took the state, and these may be the last copies of the items.
         var state = new PartitionState(mapped, true);
         state.markLostKeys();

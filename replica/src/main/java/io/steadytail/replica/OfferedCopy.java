@@ -3,7 +3,6 @@ package io.steadytail.replica;
 import io.steadytail.engine.Store;
 import io.steadytail.replica.catchup.Worth;
 import io.steadytail.replica.partition.DiskTrust;
-import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.peer.AcceptedLoss;
 import java.util.List;
@@ -55,7 +54,7 @@ record OfferedCopy(
     if (recorded.mark() > 0) {
       inventory.losses().put(partition, recorded);
     }
-    if (!Partition.hasItems(store, partition)) {
+    if (!Holdings.hasItems(store, partition)) {
       return;
     }
     long mark = store.replication().lossMark(partition);

@@ -39,7 +39,6 @@ final class Replica {
   private final Purge purge;
   private final Lapse lapse;
   private final ExpirySweep expiry;
-  private final Dues dues;
   private final Rest rest;
 
   /** What each holder last showed in this epoch. Any entry may be old, or from a past life. */
@@ -61,7 +60,6 @@ final class Replica {
     this.purge = new Purge(partition, lastShown);
     this.lapse = new Lapse(partition, repair.lastPulled());
     this.expiry = new ExpirySweep(partition);
-    this.dues = new Dues(partition, lastShown, repair, expiry, purge);
     this.rest = new Rest(partition, lastShown);
     partition.slots.pullWith(this::pullSoon);
   }
@@ -87,9 +85,8 @@ final class Replica {
       }
       repair.tick();
       expiry.tick();
-      dues.tick();
       if (!purge.isUrgent()) {
-        rest.takeUntil(lapse.dueNanos(expiry.dueNanos(repair.dueNanos())));
+        rest.takeUntil(lapse.dueNanos(repair.dueNanos()));
       }
     } else {
       seal.tickWhileBehind();
@@ -115,7 +112,6 @@ final class Replica {
     sealPull.cancel();
     repair.cancel();
     purge.cancel();
-    dues.clear();
     catchUp.restart();
   }
 
@@ -165,7 +161,7 @@ final class Replica {
     }
     learnIncarnations(peer, knowsLastLoss);
     if (peer.placement().epoch() == state.placement().epoch()) {
-      lastShown.put(from, peer.sharingPartsWith(lastShown.get(from)));
+      lastShown.put(from, peer);
     }
     Fence theirs = peer.fence();
     boolean isOut = theirs.out() == partition.shard.self();
@@ -221,7 +217,7 @@ final class Replica {
   }
 
   boolean hasItems() {
-    return partition.hasItems();
+    return Holdings.hasItems(partition.shard.store(), partition.id) || partition.slots.haveBegun();
   }
 
   private void learnIncarnations(Standing peer, boolean withFences) {

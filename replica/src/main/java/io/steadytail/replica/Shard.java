@@ -182,7 +182,6 @@ public final class Shard implements ShardReplicas, Receiver {
         sweep.whole,
         sweep.membersDigest,
         sweep.sealed,
-        sweep.unsealed,
         sweep.alone,
         sweep.contact,
         behind,
@@ -372,7 +371,7 @@ public final class Shard implements ShardReplicas, Receiver {
       fitness.tick(replicas);
       shard.peers().tick();
       pulses.tick(replicas);
-      shard.weighDebts();
+      shard.debt().tick();
       source.tick();
       healer.tick();
       Objects.requireNonNull(holdings).tick();

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param whole how many vote and have every value, under the newest placement known
  * @param membersDigest the sum of {@link #digestOf} over those
  * @param sealed how many of those could alone bring back the other running member
- * @param unsealed how many of them should by now be sealed, and are not
  * @param alone how many of the whole ones have no other member to vote with
  * @param contact which peers it is out of touch with
  * @param behind all the others, and copies that are kept until others are whole
@@ -30,7 +29,6 @@ public record ShardStatus(
     int whole,
     long membersDigest,
     int sealed,
-    int unsealed,
     int alone,
     Contact contact,
     List<Behind> behind,

@@ -38,7 +38,6 @@ final class StatusSweep {
   long membersDigest;
   int whole;
   int sealed;
-  int unsealed;
   int alone;
   long values;
   long tombstones;
@@ -91,7 +90,6 @@ final class StatusSweep {
       whole++;
       membersDigest += ShardStatus.digestOf(partition.id, partition.state.placement());
       sealed += partition.holdsEveryWrite() && !partition.isSaving() ? 1 : 0;
-      unsealed += replica.seal.isOverdue() ? 1 : 0;
       alone += replica.seal.hasPartner() ? 0 : 1;
     }
     if (partition.isWhole() && partition.isVoter()) {

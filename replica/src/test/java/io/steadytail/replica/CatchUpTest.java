@@ -68,7 +68,7 @@ class CatchUpTest {
             !(message instanceof Exchange exchange
                 && exchange.from() == two.c.id
                 && exchange.partition() != two.partitionOf(missed)
-                && exchange.body() instanceof Body.ListChanges(_, _, Body.Purpose purpose, _, _)
+                && exchange.body() instanceof Body.ListChanges(_, _, Body.Purpose purpose, _)
                 && purpose == Body.Purpose.VOTE));
     SimNetwork.Filter otherFirst =
         (_, _, message, _) ->

@@ -13,14 +13,9 @@ final class AddedDelay {
   /** A fall by less than this may be the noise of the estimates. */
   private static final double CLEAR_FALL = 1.25;
 
-  private static final int LASTING_WINDOWS = 5;
-
   private final Wait wait;
   private final UpperQuartile base = new UpperQuartile();
   private final UpperQuartile recent = new UpperQuartile();
-
-  /** A bit for each of the last eight windows with such waits, set if delay was added in it. */
-  private int history;
 
   AddedDelay(Wait wait) {
     this.wait = wait;
@@ -39,13 +34,7 @@ final class AddedDelay {
     } else {
       base.nanos = Math.min(base.nanos, CLEAR_FALL * recent.nanos);
     }
-    history = ((history << 1) | (added ? 1 : 0)) & 0xff;
     return added;
-  }
-
-  /** A queue stands in most windows. Chance slows one here and there. */
-  boolean lasts() {
-    return Integer.bitCount(history) >= LASTING_WINDOWS;
   }
 
   /** Follows the level that a quarter of the samples exceed. A stall moves it by one step only. */

@@ -44,23 +44,13 @@ final class Admission {
   /** Some requests always pass, so that deletes can make room and estimates stay fresh. */
   private static final double MOST_REFUSED = 0.9;
 
-  /** A loop with short turns is never late, though it has no time left. */
-  private static final double SATURATED = 0.9;
-
-  /** Refusing writes hides a shortage for a while. */
-  private static final int SHORTAGE_WINDOWS = 20;
-
   private final Controller controller;
   private final DiskMeter disk;
   private final Demand demand;
-  private final ShardDebts debts;
   private final Tally tally;
 
   /** In windows, however long they take, so that a pause counts once. */
   private final Spell overload = new Spell(OVERLOADED_WINDOWS - 1, OVERLOADED_WINDOWS);
-
-  /** Whether the loop or the disk has lately had nothing to spare, also in windows. */
-  private final Spell shortage = new Spell(0, SHORTAGE_WINDOWS);
 
   private long windowStartNanos;
   private int ticks;
@@ -81,11 +71,10 @@ final class Admission {
   private double writesOwed;
   private double readsOwed;
 
-  Admission(Controller controller, DiskMeter disk, Demand demand, ShardDebts debts, Tally tally) {
+  Admission(Controller controller, DiskMeter disk, Demand demand, Tally tally) {
     this.controller = controller;
     this.disk = disk;
     this.demand = demand;
-    this.debts = debts;
     this.tally = tally;
   }
 
@@ -112,17 +101,6 @@ final class Admission {
     }
     tally.count(Event.WRITES_REFUSED);
     return false;
-  }
-
-  double shareRefusedForDebt() {
-    return isOutrun() && controller.orders().shedding().includes(Shedding.WRITES)
-        ? Math.min(MOST_REFUSED, debts.refusedShare())
-        : 0;
-  }
-
-  /** A debt that grows beside an idle loop and disk waits for something that no refusal frees. */
-  private boolean isOutrun() {
-    return debts.refusedShare() > 0 && shortage.isOn(windows);
   }
 
   boolean admitRead(boolean fromDisk) {
@@ -193,11 +171,6 @@ final class Admission {
     } else {
       demand.needed = 3 * stalledTicks > ticks ? Shedding.BACKGROUND : Shedding.NOTHING;
     }
-    if (demand.needed != Shedding.NOTHING || demand.busyShare > SATURATED) {
-      shortage.note(true, windows);
-    }
-    demand.isOutrun = isOutrun();
-    demand.needed = demand.needed.atLeast(demand.isOutrun ? Shedding.WRITES : Shedding.NOTHING);
     ticks = 0;
     busyTicks = 0;
     overloadedTicks = 0;

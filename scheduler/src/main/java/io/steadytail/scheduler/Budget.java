@@ -52,15 +52,11 @@ final class Budget {
     return grantedLately[work.ordinal()];
   }
 
-  /**
-   * Pays for a slice and returns zero, or says how long until it may be worth asking again.
-   *
-   * @param aheadNanos how far ahead it may draw on its floor, since it can't ask again sooner
-   */
-  long request(Work work, Cost cost, boolean mayExceedFloor, long aheadNanos, long nowNanos) {
+  /** Pays for a slice and returns zero, or says how long until it may be worth asking again. */
+  long request(Work work, Cost cost, boolean mayExceedFloor, long nowNanos) {
     refill(nowNanos);
     Buckets floor = floors[work.ordinal()];
-    long forFloor = Math.max(0, floor.waitNanos(cost) - aheadNanos);
+    long forFloor = floor.waitNanos(cost);
     Account account = isCopying(work) ? copying : upkeep;
     long forCeiling =
         mayExceedFloor
@@ -75,7 +71,7 @@ final class Budget {
       return wait;
     }
     for (Resource resource : Resource.ALL) {
-      double amount = resource.in(cost);
+      double amount = (double) resource.in(cost);
       floor.take(resource, forFloor == 0 ? amount : 0);
       scrub.take(resource, routineScrub ? amount : 0);
       granted[work.ordinal()].add(resource, amount);
@@ -126,10 +122,6 @@ final class Budget {
   }
 
   private boolean isCopying(Work work) {
-    return isCopying(work, scrubIsAwaited);
-  }
-
-  static boolean isCopying(Work work, boolean scrubIsAwaited) {
     return work == Work.REPAIR || work == Work.REBALANCE || (work == Work.SCRUB && scrubIsAwaited);
   }
 

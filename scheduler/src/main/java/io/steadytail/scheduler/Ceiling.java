@@ -34,6 +34,16 @@ final class Ceiling {
     return scale.get(resource) * Floors.fullFloor(resource, shards);
   }
 
+  /** Lowers what is in use a little. */
+  void ease(Rates spent, double factor, int shards) {
+    for (Resource resource : Resource.ALL) {
+      double now = scale.get(resource);
+      if (spent.get(resource) >= IN_USE / 2 * get(resource, shards) || now > RESTING) {
+        scale.set(resource, Math.max(LEAST, factor * now));
+      }
+    }
+  }
+
   void adjust(Rates spent, boolean suffering, int shards) {
     adjust(spent, suffering, IN_USE, shards);
   }

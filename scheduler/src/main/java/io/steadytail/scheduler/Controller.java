@@ -1,13 +1,11 @@
 package io.steadytail.scheduler;
 
 import io.steadytail.core.pace.Cost;
-import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.core.pace.Work;
 import io.steadytail.scheduler.SchedulerStats.Event;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -28,7 +26,6 @@ final class Controller {
 
   private final SchedulerSettings settings;
   private final List<Demand> shards = new ArrayList<>();
-  private final List<Map<Debt.Kind, Debt>> debts = new ArrayList<>();
   private final Tally window = new Tally();
   private final Tally total = new Tally();
   private final Pressure pressure = new Pressure();
@@ -84,22 +81,20 @@ final class Controller {
 
   synchronized int addShard() {
     shards.add(new Demand());
-    debts.add(new EnumMap<>(Debt.Kind.class));
     planner.plan(Demand.of(shards), shards.size());
     return shards.size() - 1;
   }
 
   /** See {@link Budget#request}. */
-  synchronized long request(
-      Work work, Cost cost, boolean onlyAtFloor, long aheadNanos, long nowNanos) {
+  synchronized long request(Work work, Cost cost, boolean diskIsSlow, long nowNanos) {
     if (work == Work.COMPACTION && isHoldingCompaction()) {
       return WINDOW_NANOS;
     }
     boolean mayExceedFloor =
         settings.followsLatency()
-            && !onlyAtFloor
+            && !diskIsSlow
             && (ladder.step() == Shedding.NOTHING || !isServing);
-    return budget.request(work, cost, mayExceedFloor, aheadNanos, nowNanos);
+    return budget.request(work, cost, mayExceedFloor, nowNanos);
   }
 
   /** Takes what a shard has measured since its last tick. */
@@ -119,10 +114,6 @@ final class Controller {
       windowStartNanos = nowNanos;
       closeWindow(lengthNanos);
     }
-  }
-
-  synchronized void owe(int shard, Debt debt) {
-    debts.get(shard).put(debt.kind(), debt);
   }
 
   synchronized void dropHedgesNow() {
@@ -145,7 +136,7 @@ final class Controller {
     Demand demand = Demand.of(shards);
     Reporter reporter = new Reporter(settings, demand, total, planner.ceilings(), device);
     String why = reporter.explain(ladder.step(), suffering, isHoldingCompaction(), planner);
-    return reporter.stats(ladder.step(), why, debts);
+    return reporter.stats(ladder.step(), why);
   }
 
   private void closeWindow(long lengthNanos) {

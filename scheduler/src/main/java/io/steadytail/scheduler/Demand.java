@@ -14,9 +14,6 @@ final class Demand {
   /** False while no client asks it to vote, as in a rebuild. Then nobody waits for its loop. */
   boolean isServing;
 
-  /** Whether it refuses writes because they outrun their upkeep. */
-  boolean isOutrun;
-
   double urgency(Work work) {
     return urgency[work.ordinal()];
   }
@@ -27,7 +24,6 @@ final class Demand {
     needed = other.needed;
     busyShare = other.busyShare;
     isServing = other.isServing;
-    isOutrun = other.isOutrun;
   }
 
   /** The demand of all these shards together. */
@@ -41,7 +37,6 @@ final class Demand {
       all.needed = all.needed.atLeast(shard.needed);
       all.busyShare = Math.max(all.busyShare, shard.busyShare);
       all.isServing |= shard.isServing;
-      all.isOutrun |= shard.isOutrun;
     }
     return all;
   }

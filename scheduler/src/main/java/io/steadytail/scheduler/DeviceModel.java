@@ -31,7 +31,7 @@ final class DeviceModel {
   private static final double PEAK_DECAY = 0.9995;
 
   /** Operations this large meet a byte limit long before an operation limit. */
-  static final double LARGE_OP_BYTES = 12 * 1024;
+  private static final double LARGE_OP_BYTES = 12 * 1024;
 
   /** And these the other way round. */
   private static final double SMALL_OP_BYTES = 4 * 1024;

@@ -1,6 +1,5 @@
 package io.steadytail.scheduler;
 
-import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Work;
 import io.steadytail.scheduler.SchedulerStats.Event;
 import io.steadytail.scheduler.SchedulerStats.WorkStats;
@@ -15,14 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** Puts the controller's state into figures and words. */
 record Reporter(
     SchedulerSettings settings, Demand demand, Tally total, Rates allowed, DeviceModel device) {
-  SchedulerStats stats(Shedding shedding, String explanation, List<Map<Debt.Kind, Debt>> debts) {
+  SchedulerStats stats(Shedding shedding, String explanation) {
     Map<Resource, Long> ceilings = each(Resource.class, r -> Math.round(allowed.get(r)));
     ceilings.values().removeIf(rate -> rate >= Buckets.UNLIMITED);
     return new SchedulerStats(
         shedding,
         explanation,
         each(Work.class, this::workStats),
-        each(Debt.Kind.class, kind -> sum(kind, debts)),
         ceilings,
         device.limits(false),
         each(Event.class, total::counted),
@@ -33,9 +31,7 @@ record Reporter(
     String cause = suffering == null ? "" : " (" + words(suffering) + " is high)";
     return switch (shedding) {
       case READS -> "overloaded: refusing some reads" + cause;
-      case WRITES ->
-          "overloaded: refusing some writes"
-              + (demand.isOutrun ? " (they outrun their upkeep)" : cause);
+      case WRITES -> "overloaded: refusing some writes" + cause;
       case HEDGES -> "busy: hedges dropped, background work at its floor" + cause;
       case BACKGROUND -> "busy: background work at its floor" + cause;
       case NOTHING -> held ? "compaction is held on request" : explainPacing(suffering, planner);
@@ -67,11 +63,6 @@ record Reporter(
         demand.urgency(work),
         demand.waitingSlices[work.ordinal()],
         each(Resource.class, resource -> total.used(work, resource)));
-  }
-
-  private static Debt sum(Debt.Kind kind, List<Map<Debt.Kind, Debt>> shards) {
-    Debt none = Debt.none(kind);
-    return shards.stream().map(shard -> shard.getOrDefault(kind, none)).reduce(none, Debt::and);
   }
 
   private static String words(Enum<?> constant) {

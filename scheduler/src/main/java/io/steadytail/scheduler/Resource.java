@@ -18,21 +18,13 @@ public enum Resource {
   /** A slice's CPU time is charged once it has run. This much is asked for beforehand. */
   private static final long LEAST_SLICE_NANOS = 5_000;
 
-  /** Slices that write less than a block share a commit with the others of their turn. */
-  private static final double BLOCK_BYTES = 4096;
-
-  private static final double LEAST_WRITE_OPS = 1.0 / 8;
-
-  double in(Cost cost) {
+  long in(Cost cost) {
     return switch (this) {
       case READ_OPS -> cost.diskReads();
-      case READ_BYTES -> (double) cost.readBytes();
-      case WRITE_OPS ->
-          cost.writeBytes() == 0
-              ? 0
-              : Math.clamp(cost.writeBytes() / BLOCK_BYTES, LEAST_WRITE_OPS, 1);
-      case WRITE_BYTES -> (double) cost.writeBytes();
-      case NETWORK_BYTES -> (double) cost.networkBytes();
+      case READ_BYTES -> cost.readBytes();
+      case WRITE_OPS -> Long.signum(cost.writeBytes());
+      case WRITE_BYTES -> cost.writeBytes();
+      case NETWORK_BYTES -> cost.networkBytes();
       case CPU_NANOS -> LEAST_SLICE_NANOS;
     };
   }

@@ -1,6 +1,5 @@
 package io.steadytail.scheduler;
 
-import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Work;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +8,6 @@ import java.util.Map;
  * What a node's scheduler is doing. Counts run from the node's start.
  *
  * @param explanation what is held back and why, for people
- * @param debts every kind's, of all shards together
  * @param ceilings how much of each resource background work may use in a second now
  * @param limits what the disk has been found to sustain in a second; absent until one is met
  * @param waits how many fell in each bucket: see {@link #bucketLimitNanos}
@@ -18,7 +16,6 @@ public record SchedulerStats(
     Shedding shedding,
     String explanation,
     Map<Work, WorkStats> work,
-    Map<Debt.Kind, Debt> debts,
     Map<Resource, Long> ceilings,
     Map<Resource, Long> limits,
     Map<Event, Long> events,

@@ -3,7 +3,6 @@ package io.steadytail.scheduler;
 import io.steadytail.core.Loop;
 import io.steadytail.core.Spell;
 import io.steadytail.core.pace.Cost;
-import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.core.pace.Work;
 
@@ -20,7 +19,6 @@ final class ShardPacer implements Pacer {
   private final int index;
   private final Tally tally = new Tally();
   private final Demand demand = new Demand();
-  private final ShardDebts debts = new ShardDebts();
   private final DiskMeter disk;
   private final SliceQueues slices;
   private final Admission admission;
@@ -41,8 +39,8 @@ final class ShardPacer implements Pacer {
     this.controller = controller;
     index = controller.addShard();
     disk = new DiskMeter(loop, controller, tally, this::keepTicking);
-    slices = new SliceQueues(loop, controller, disk, demand, debts, tally);
-    admission = new Admission(controller, disk, demand, debts, tally);
+    slices = new SliceQueues(loop, controller, disk, demand, tally);
+    admission = new Admission(controller, disk, demand, tally);
   }
 
   Loop loop() {
@@ -67,22 +65,9 @@ final class ShardPacer implements Pacer {
 
   @Override
   public void reportDebt(Work work, double urgency) {
-    debts.report(work, urgency);
-    passOnUrgency(work);
-  }
-
-  @Override
-  public void owe(Debt debt) {
-    boolean held = debt.kind().isPaidBy(Work.COMPACTION) && isCompactionHeld();
-    Debt payable = held ? debt.allHeld() : debt;
-    controller.owe(index, payable);
-    debts.note(payable, loop.nowNanos());
-    Tally.WORKS.forEach(this::passOnUrgency);
-  }
-
-  private void passOnUrgency(Work work) {
-    if (debts.urgency(work) != demand.urgency(work)) {
-      demand.urgency[work.ordinal()] = debts.urgency(work);
+    double clamped = Math.clamp(urgency, 0, 1);
+    if (clamped != demand.urgency(work)) {
+      demand.urgency[work.ordinal()] = clamped;
       keepTicking();
     }
   }
@@ -102,12 +87,6 @@ final class ShardPacer implements Pacer {
   public boolean admitWrite() {
     onRequest();
     return admission.admitWrite();
-  }
-
-  @Override
-  public boolean refusesForDebt() {
-    double share = admission.shareRefusedForDebt();
-    return share > 0 && loop.random().nextDouble() < share;
   }
 
   @Override

@@ -12,27 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shard's waiting slices. They run in short turns, the most urgent kind first, and after each
  * turn the foreground has the loop for at least as long.
- *
- * <p>A loop that is busy for 20 ms at a stretch would so leave them a hundredth of its time. So
- * work with a pressing debt also makes up for the time that it was kept waiting.
  */
 final class SliceQueues {
   private static final long TURN_NANOS = 200_000;
   private static final int SLICES_PER_TURN = 8;
-  private static final long LEAST_SLICE_NANOS = TURN_NANOS / SLICES_PER_TURN;
-
-  /** A longer wait was a pause, in which no write came either. */
-  private static final long LONGEST_MADE_UP_NANOS = 40_000_000;
-
   private static final long LEAST_PAUSE_NANOS = 50_000;
 
   /** Rates change every window, so a long wait is worth working out again. */
   private static final long LONGEST_PAUSE_NANOS = Controller.WINDOW_NANOS / 4;
-
-  /** Copying above its floor starts so much in a turn. Half a millisecond's work follows. */
-  private static final long SPARE_BYTES = 128 << 10;
-
-  private static final long SPARE_PAUSE_NANOS = 2 * TURN_NANOS;
 
   /** From here on, writes may soon be waiting for compaction. */
   private static final double PRESSING = 0.8;
@@ -43,7 +30,6 @@ final class SliceQueues {
   private static final class Lines {
     final ArrayDeque<Slice> usual = new ArrayDeque<>();
     final ArrayDeque<Slice> brief = new ArrayDeque<>();
-    final List<ArrayDeque<Slice>> onlyBrief = List.of(brief);
 
     private final List<ArrayDeque<Slice>> usualFirst = List.of(usual, brief);
     private final List<ArrayDeque<Slice>> briefFirst = List.of(brief, usual);
@@ -59,7 +45,6 @@ final class SliceQueues {
   private final Controller controller;
   private final DiskMeter disk;
   private final Demand demand;
-  private final ShardDebts debts;
   private final Tally tally;
   private final List<Lines> queues = new ArrayList<>();
   private final List<Work> order = new ArrayList<>(Tally.WORKS);
@@ -67,8 +52,6 @@ final class SliceQueues {
   private final CompactionPause pause = new CompactionPause();
   private final GivingWay givingWay = new GivingWay();
   private final Runnable turn = this::turn;
-  private final IdleTime idleTime;
-  private long spareBytes;
   private int waiting;
   private long added;
   private boolean inTurn;
@@ -77,20 +60,12 @@ final class SliceQueues {
   private long timerDueNanos;
   private Loop.@Nullable Timer timer;
 
-  SliceQueues(
-      Loop loop,
-      Controller controller,
-      DiskMeter disk,
-      Demand demand,
-      ShardDebts debts,
-      Tally tally) {
+  SliceQueues(Loop loop, Controller controller, DiskMeter disk, Demand demand, Tally tally) {
     this.loop = loop;
     this.controller = controller;
     this.disk = disk;
     this.demand = demand;
-    this.debts = debts;
     this.tally = tally;
-    idleTime = new IdleTime(loop);
     Tally.WORKS.forEach(work -> queues.add(new Lines()));
     mostUrgentFirst =
         Comparator.<Work>comparingDouble(
@@ -136,10 +111,8 @@ final class SliceQueues {
     inTurn = true;
     order.sort(mostUrgentFirst);
     long startNanos = loop.nowNanos();
-    long lateNanos = startNanos - timerDueNanos;
-    pause.onTimer(lateNanos);
-    givesWay = givingWay.holds(lateNanos, startNanos) && demand.isServing;
-    spareBytes = !demand.isServing ? Long.MAX_VALUE : idleTime.isLeft(startNanos) ? SPARE_BYTES : 0;
+    pause.onTimer(startNanos - timerDueNanos);
+    givesWay = givingWay.holds(startNanos - timerDueNanos, startNanos) && demand.isServing;
     long nowNanos = startNanos;
     long waitNanos = 0;
     for (int i = 0;
@@ -148,41 +121,14 @@ final class SliceQueues {
       waitNanos = runOne(nowNanos);
       nowNanos = loop.nowNanos();
     }
-    long restNanos = Math.max(LEAST_PAUSE_NANOS, nowNanos - startNanos);
-    for (Work work : order) {
-      nowNanos = makeUp(work, Math.min(lateNanos, LONGEST_MADE_UP_NANOS), nowNanos);
-    }
     inTurn = false;
+    long restNanos = Math.max(LEAST_PAUSE_NANOS, nowNanos - startNanos);
     restUntilNanos = nowNanos + restNanos;
     if (waiting > 0) {
       // Shards wait for the same tokens. Without jitter the same one could win every time.
       long jitterNanos = waitNanos == 0 ? 0 : loop.random().nextLong(TURN_NANOS);
       wakeIn(Math.min(LONGEST_PAUSE_NANOS, Math.max(restNanos, waitNanos + jitterNanos)), nowNanos);
     }
-  }
-
-  /** At full pressure a kind of work gets half as long as it waited. Returns the time. */
-  private long makeUp(Work work, long lateNanos, long startNanos) {
-    long nowNanos = startNanos;
-    long leftNanos = (long) (debts.pressure(work) * (double) lateNanos / 2);
-    while (leftNanos >= LEAST_SLICE_NANOS && runOwed(work, lateNanos, nowNanos)) {
-      long endNanos = loop.nowNanos();
-      leftNanos -= Math.max(LEAST_SLICE_NANOS, endNanos - nowNanos);
-      nowNanos = endNanos;
-    }
-    return nowNanos;
-  }
-
-  /** Repair's other slices copy values, and a rebuild must go on giving way to a late loop. */
-  private boolean runOwed(Work work, long lateNanos, long nowNanos) {
-    Lines lines = queues.get(work.ordinal());
-    for (ArrayDeque<Slice> line : work == Work.REPAIR ? lines.onlyBrief : lines.oldestFirst()) {
-      if (!line.isEmpty()
-          && runIfPaid(work, line, disk.isSlow(nowNanos), lateNanos, nowNanos) == 0) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Runs a slice and returns zero, or says how long until one may run. */
@@ -211,17 +157,10 @@ final class SliceQueues {
       return LEAST_PAUSE_NANOS;
     }
     long waitNanos = work == Work.COMPACTION ? pause.leftNanos(nowNanos) : 0;
-    return waitNanos > 0 ? waitNanos : runIfPaid(work, line, diskIsSlow, 0, nowNanos);
-  }
-
-  private long runIfPaid(
-      Work work, ArrayDeque<Slice> line, boolean diskIsSlow, long aheadNanos, long nowNanos) {
-    Cost cost = line.element().cost;
-    boolean copies = Budget.isCopying(work, demand.urgency(Work.SCRUB) > 0);
-    boolean lacksTime = copies && spareBytes <= 0;
-    long waitNanos = controller.request(work, cost, diskIsSlow || lacksTime, aheadNanos, nowNanos);
     if (waitNanos == 0) {
-      spareBytes -= copies ? Math.max(cost.readBytes(), cost.networkBytes()) : 0;
+      waitNanos = controller.request(work, line.element().cost, diskIsSlow, nowNanos);
+    }
+    if (waitNanos == 0) {
       waiting--;
       demand.waitingSlices[work.ordinal()]--;
       line.remove().task.run();
@@ -231,6 +170,6 @@ final class SliceQueues {
         pause.afterSlice(endNanos - nowNanos, demand.urgency(work), endNanos);
       }
     }
-    return lacksTime ? Math.min(waitNanos, SPARE_PAUSE_NANOS) : waitNanos;
+    return waitNanos;
   }
 }

@@ -28,7 +28,6 @@ import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.FenceCount;
-import io.steadytail.replica.peer.FinishLineNote;
 import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Incarnations;
@@ -151,8 +150,7 @@ class PeerCodecFuzzTest {
                     Position.START,
                     Work.REPAIR,
                     Body.Purpose.FETCH,
-                    new Digest(3, new long[] {4, -5}, new long[] {8}, new Digest.Range(6, 7)),
-                    9),
+                    new Digest(3, new long[] {4, -5}, new Digest.Range(6, 7))),
                 new Body.Fetch(List.of(key, key), Work.FOREGROUND),
                 new Body.ListToShip(-3, new Position(5, 6), 70, 8),
                 new Body.Ticketed(
@@ -186,8 +184,7 @@ class PeerCodecFuzzTest {
                                 List.of(new Receipt.Kept(receipt, 5)))),
                         List.of(claim)),
                     Position.START,
-                    false,
-                    new FinishLineNote(FinishLineNote.Stage.SET, -9)),
+                    true),
                 new Body.FetchIntent(claim),
                 new Body.FoundIntent(new Intent(new Ballot(1, 2, 3), entry)),
                 new Body.CloseClaims(List.of(claim)),
@@ -268,8 +265,6 @@ class PeerCodecFuzzTest {
     assertThat(names(PeerProto.Work.values())).containsAll(names(Work.values()));
     assertThat(names(PeerProto.ListChanges.Purpose.values()))
         .containsAll(names(Body.Purpose.values()));
-    assertThat(names(PeerProto.Listing.FinishLine.values()))
-        .containsAll(names(FinishLineNote.Stage.values()));
   }
 
   private static List<String> names(Enum<?>[] constants) {

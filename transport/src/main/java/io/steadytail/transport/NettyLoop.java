@@ -11,7 +11,6 @@ import io.steadytail.linux.BootClock;
 import io.steadytail.linux.ClockSettings;
 import io.steadytail.linux.ShortSlices;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -162,12 +161,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public long workedNanos() {
-    return Math.max(0, ThreadClock.THREADS.getCurrentThreadCpuTime());
-  }
-
-  /** Looking it up costs more than reading it. */
-  private static final class ThreadClock {
-    static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
   }
 
   /** Whatever it reads came after it last found all its sockets empty. */

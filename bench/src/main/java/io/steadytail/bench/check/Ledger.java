@@ -115,11 +115,6 @@ public final class Ledger {
     return values.make(write.key(), write.stamp(), write.publicHorizon(), bytes);
   }
 
-  /** A value that is wrong for every key. */
-  public byte[] filler(int bytes) {
-    return values.make(terms.keys(), 0, 0, bytes);
-  }
-
   public void acknowledged(Write write) {
     if (write.change() == Change.PUT_EXPIRING) {
       erasures().noteSaved(write.key(), unixMicros.getAsLong());

@@ -95,11 +95,7 @@ final class Arrivals implements Runnable {
     if (draws.chance(writeChance)) {
       int key = draws.writeKey(second);
       if (workload.writesHere(key) && admit(Kind.WRITE, tally, full)) {
-        if (draws.chance(workload.passingShare)) {
-          requests.addPassing(draws.passingKey(), draws.valueBytes(), tally, dueNanos);
-        } else {
-          requests.write(key, draws.change(), draws.valueBytes(), tally, dueNanos);
-        }
+        requests.write(key, draws.change(), draws.valueBytes(), tally, dueNanos);
       }
     } else if (draws.chance(lookupChance)) {
       int[] keys = new int[workload.lookupKeys];

@@ -1,7 +1,5 @@
 package io.steadytail.bench.load;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.steadytail.bench.check.Ledger.Change;
 import java.util.SplittableRandom;
 import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
@@ -44,12 +42,6 @@ final class Draws {
 
   int writeKey(int second) {
     return key(second, workload.uniformWrites);
-  }
-
-  /** One that has never been written, so that only expiry and purging keep the index level. */
-  byte[] passingKey() {
-    String prefix = random.nextBoolean() ? "{busy}:" : "ping:";
-    return (prefix + Long.toHexString(random.nextLong())).getBytes(US_ASCII);
   }
 
   Change change() {

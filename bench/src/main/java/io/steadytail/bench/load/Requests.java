@@ -111,19 +111,14 @@ public final class Requests {
   }
 
   void write(int key, Change change, int bytes, Tally tally, long dueNanos) {
-    write(key, change, bytes, timedWrite(tally, dueNanos));
-  }
-
-  /** Nobody reads it, so the ledger need not know. */
-  void addPassing(byte[] key, int bytes, Tally tally, long dueNanos) {
-    target.put(key, ledger.filler(bytes), workload.ttlMillis, timedWrite(tally, dueNanos));
-  }
-
-  private Answer<@Nullable Object> timedWrite(Tally tally, long dueNanos) {
-    return new Timed<@Nullable Object>(Kind.WRITE, tally, dueNanos) {
-      @Override
-      void check(@Nullable Object acknowledgement) {}
-    };
+    write(
+        key,
+        change,
+        bytes,
+        new Timed<@Nullable Object>(Kind.WRITE, tally, dueNanos) {
+          @Override
+          void check(@Nullable Object acknowledgement) {}
+        });
   }
 
   void write(int key, Change change, int bytes, Answer<@Nullable Object> then) {

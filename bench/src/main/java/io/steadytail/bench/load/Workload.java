@@ -52,12 +52,6 @@ public final class Workload {
   @Option(names = "--expiring-share", description = "Share of writes that expire.")
   public double expiringShare;
 
-  @Option(
-      names = "--passing-share",
-      description =
-          "Share of writes that add a key which expires unread. Half of those have one hash tag.")
-  public double passingShare;
-
   @Option(names = "--ttl-millis", description = "Life of an expiring value (default: 30000).")
   public long ttlMillis = 30_000;
 
@@ -91,14 +85,7 @@ public final class Workload {
     require(generator >= 0 && generator < generators, "--generator must be below --generators");
     require(lookupKeys > 0 && ttlMillis > 0 && burst > 0, "sizes and times must be positive");
     for (double share :
-        List.of(
-            writeShare,
-            lookupShare,
-            missingShare,
-            deleteShare,
-            expiringShare,
-            passingShare,
-            hotShare)) {
+        List.of(writeShare, lookupShare, missingShare, deleteShare, expiringShare, hotShare)) {
       require(share >= 0 && share <= 1, "a share must be from 0 to 1, not " + share);
     }
     for (Size size : sizes()) {

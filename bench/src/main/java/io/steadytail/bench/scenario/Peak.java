@@ -17,30 +17,18 @@ final class Peak implements Scenario {
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
-    int from = approach(stage, capacity);
-    if (from == 0) {
-      return;
-    }
-    stage.calm();
-    Storm.outage(stage, stage.time(60, 30, 5));
-    int end = stage.pass(stage.windowEndAfter(stage.now() + stage.time(20, 10, 1)) - stage.now());
-    stage.endAt(end);
-    stage.requireNoFailedRequest(from, end);
-  }
-
-  /**
-   * Sets the load to its share of a capacity, which it searches for if that is zero. Returns the
-   * second from which the run is judged, or zero if none was found.
-   */
-  static int approach(Stage stage, double capacity) throws IOException, InterruptedException {
     double steady = capacity > 0 ? capacity : Search.capacity(stage);
     if (steady == 0) {
-      return 0;
+      return;
     }
     stage.load.changeRate(SHARE * steady);
     int from = stage.pass(stage.time(10, 10, 1));
     stage.waive(0, from);
     stage.verdict.note("offered", "%,.0f ops/s of %,.0f".formatted(SHARE * steady, steady));
-    return from;
+    stage.calm();
+    Storm.outage(stage, stage.time(60, 30, 5));
+    int end = stage.pass(stage.windowEndAfter(stage.now() + stage.time(20, 10, 1)) - stage.now());
+    stage.endAt(end);
+    stage.requireNoFailedRequest(from, end);
   }
 }

@@ -120,7 +120,6 @@ public final class ScenarioCommand implements Callable<Integer> {
   private static List<Scenario> scenarios() {
     return List.of(
         new Steady(),
-        new Upkeep(),
         new Big(),
         new Debt(),
         new Storm(),

@@ -14,7 +14,13 @@ final class Steady implements Scenario {
   public void play(Stage stage) throws IOException, InterruptedException {
     int end = stage.pass(stage.time(1800, 180, 10));
     History history = stage.history;
-    requireLevelDebt(stage, 0, end);
+    stage.verdict.atScale(
+        "debt levels off",
+        debtIsLevel(stage, 0, end),
+        "%.0f MiB in the middle third, %.0f in the last"
+            .formatted(
+                meanDebt(stage, end / 3, end * 2 / 3) / Conclusion.MIB,
+                meanDebt(stage, end * 2 / 3, end) / Conclusion.MIB));
     double diskUse =
         Arrays.stream(history.series(0, end, s -> s.sum(Stat.DISK_BYTES) / s.sum(Stat.LIVE_BYTES)))
             .max()
@@ -24,17 +30,6 @@ final class Steady implements Scenario {
         history.rise(0, end, Stat.KERNEL_WRITTEN_BYTES) / history.rise(0, end, Stat.INGESTED_BYTES);
     stage.verdict.atScale("bytes written <= 3x ingested", written <= 3, "%.2f".formatted(written));
     requireOneReadPerValue(stage, end);
-  }
-
-  static void requireLevelDebt(Stage stage, int from, int to) throws InterruptedException {
-    int third = (to - from) / 3;
-    stage.verdict.atScale(
-        "debt levels off",
-        debtIsLevel(stage, from, to),
-        "%.0f MiB in the middle third, %.0f in the last"
-            .formatted(
-                meanDebt(stage, to - 2 * third, to - third) / Conclusion.MIB,
-                meanDebt(stage, to - third, to) / Conclusion.MIB));
   }
 
   /**

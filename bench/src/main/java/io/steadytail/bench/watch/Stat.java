@@ -9,16 +9,11 @@ public enum Stat {
   LIVE_BYTES(false, engine("liveBytes")),
   DISK_BYTES(false, engine("diskBytes")),
   DEBT_BYTES(false, engine("garbageBytes")),
-  INDEX_BYTES(false, engine("indexBytes")),
-  TOMBSTONES(false, engine("tombstones")),
-  /** Of the bound that is nearest to being passed. */
-  DEBT_SHARE(false, Stat::debtShare),
   RUNS(false, engine("runs")),
   PARTITIONS_WHOLE(false, at("/whole")),
   PARTITIONS_BEHIND(
       false, stats -> stats.required("behind").valueStream().mapToDouble(JsonNode::asDouble).sum()),
   PARTITIONS_NOT_VOTING(false, at("/notVoting")),
-  PARTITIONS_UNSEALED(false, stats -> stats.path("unsealed").asDouble(0)),
   RESIDENT_BYTES(false, at("/kernel/residentBytes")),
 
   KERNEL_WRITTEN_BYTES(true, at("/kernel/writtenBytes")),
@@ -47,18 +42,6 @@ public enum Stat {
   Stat(boolean isCount, ToDoubleFunction<JsonNode> reader) {
     this.isCount = isCount;
     this.reader = reader;
-  }
-
-  private static double debtShare(JsonNode stats) {
-    return stats
-        .at("/scheduler/debts")
-        .valueStream()
-        .mapToDouble(
-            debt ->
-                Math.max(
-                    debt.required("sizeShare").asDouble(), debt.required("ageShare").asDouble()))
-        .max()
-        .orElse(0);
   }
 
   private static ToDoubleFunction<JsonNode> at(String pointer) {

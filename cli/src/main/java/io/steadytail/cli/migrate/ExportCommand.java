@@ -5,7 +5,6 @@ import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.Subcommand;
 import io.steadytail.cli.data.Clients;
 import io.steadytail.client.ClientSettings;
-import io.steadytail.client.SteadytailClient;
 import io.steadytail.client.SteadytailException;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,11 +41,6 @@ public final class ExportCommand implements Subcommand {
   @Option(names = "--allow-evictions", description = "Succeed although Redis may evict keys.")
   private boolean allowEvictions;
 
-  @Option(
-      names = "--allow-omissions",
-      description = "Succeed although Redis keeps keys that were never imported.")
-  private boolean allowOmissions;
-
   private static final class Mode {
     @Option(names = "--follow", description = "Copy, and then follow changes until a cutover.")
     boolean follow;
@@ -62,7 +56,7 @@ public final class ExportCommand implements Subcommand {
       var claim = new Claim(client, "export", scope, target);
       var cutover = new Cutover(client, claim);
       if (mode.cutover && !mode.follow) {
-        cutover.request(allowOmissions, allowEvictions, stopped.servers());
+        cutover.request(false, allowEvictions, stopped.servers());
       } else {
         var keys = new ClusterKeys(client);
         var feed = ClientSettings.of(cluster.seeds()).withSecurity(cluster.access());
@@ -72,9 +66,7 @@ public final class ExportCommand implements Subcommand {
         var fence = new RedisFence(claim, written, clusterId, target.probingConfig());
         var spared = new SparedKeys(client);
         follow(
-            client,
-            new LiveExport.Setting(
-                feed, keys, scope, claim, fence, spared, allowEvictions, allowOmissions),
+            new LiveExport.Setting(feed, keys, scope, claim, fence, spared, allowEvictions),
             cutover);
       }
     } catch (RedisFailure | SteadytailException failure) {
@@ -83,20 +75,16 @@ public final class ExportCommand implements Subcommand {
     return 0;
   }
 
-  private void follow(SteadytailClient client, LiveExport.Setting setting, Cutover cutover)
-      throws IOException {
+  private void follow(LiveExport.Setting setting, Cutover cutover) throws IOException {
     JedisClientConfig config = target.config();
     var primaries = new Primaries(target.address(), target.probingConfig());
     setting.spared().load();
     setting.claim().take(() -> checkStart(primaries, config, setting.scope()));
-    var known = new KnownServers(client, target.address());
-    primaries.shareWith(known);
     while (true) {
       try (var redis =
           new RedisDatabase(
               primaries.find().getFirst(), config, PATIENCE, setting.fence()::admit)) {
         new LiveExport(setting, primaries, redis).run(cutover);
-        known.forget();
         return;
       } catch (RedisFailure failure) {
         System.err.println(

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -41,9 +40,8 @@ final class Follower implements RedisSource.Sink {
    * @param asOfNanos every change since the start and before this time
    * @param copied whether all the keys that were there at the start, too
    * @param share about how much of those, from 0 to 1
-   * @param zerosOf the cutover from before which it has all {@link SilentZeros}
    */
-  record Position(long asOfNanos, boolean copied, double share, long zerosOf) {}
+  record Position(long asOfNanos, boolean copied, double share) {}
 
   final Primary primary;
   final LeftOut leftOut = new LeftOut();
@@ -55,12 +53,11 @@ final class Follower implements RedisSource.Sink {
   private final OrderedWrites writes;
   private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::run);
   private final AtomicReference<@Nullable RuntimeException> end = new AtomicReference<>();
-  private final AtomicLong cutovers = new AtomicLong();
 
   /** Of the keys that are being read, those that Redis has not shown to exist. */
   private final Set<KeyName> unseen = new HashSet<>();
 
-  private volatile Position position = new Position(System.nanoTime(), false, 0, 0);
+  private volatile Position position = new Position(System.nanoTime(), false, 0);
 
   Follower(Primary primary, Setting setting, long backlogBytes, LongAdder written) {
     this.primary = primary;
@@ -77,15 +74,6 @@ final class Follower implements RedisSource.Sink {
 
   Position position() {
     return position;
-  }
-
-  /** Has it copy the changes that Redis has not named. */
-  void prepareForCutover() {
-    cutovers.incrementAndGet();
-  }
-
-  boolean isPrepared() {
-    return position.zerosOf == cutovers.get();
   }
 
   /** Null while it follows. */
@@ -134,7 +122,6 @@ final class Follower implements RedisSource.Sink {
   }
 
   private void follow(Tracking tracking) {
-    var zeros = new SilentZeros(link, setting.scope, cutovers::get);
     var pass = new FirstPass();
     long checkedNanos = System.nanoTime();
     Position saving = position;
@@ -142,21 +129,19 @@ final class Follower implements RedisSource.Sink {
       long startNanos = System.nanoTime();
       if (startNanos - checkedNanos > CHECK_EVERY.toNanos()) {
         link.check();
-        zeros.look();
         checkedNanos = startNanos;
       }
       Tracking.Changes changes = tracking.take();
       copy(changes.keys().stream().map(KeyName::bytes).toList());
-      copy(zeros.next(this::isOwn));
       if (!pass.isDone()) {
         // It gets as much time as the changes took, or a busy source would starve it.
         pass.advanceFor(System.nanoTime() - startNanos);
-      } else if (changes.keys().isEmpty() && !zeros.isSearching()) {
+      } else if (changes.keys().isEmpty()) {
         LockSupport.parkNanos(IDLE_PAUSE.toNanos());
       }
       writes.endRound();
       position = saving;
-      saving = new Position(changes.asOfNanos(), pass.isDone(), pass.share(), zeros.answered());
+      saving = new Position(changes.asOfNanos(), pass.isDone(), pass.share());
     }
   }
 

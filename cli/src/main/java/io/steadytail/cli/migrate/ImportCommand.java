@@ -124,13 +124,10 @@ public final class ImportCommand implements Subcommand {
               requireNoKeys(keys, scope);
               survey(primaries, config, scope);
             });
-        var known = new KnownServers(client, source.address());
-        primaries.shareWith(known);
         var loader = Loader.ofUnusedKeys(owner);
         var setting = new Follower.Setting(config, scope, allowed.evictions, loader, keys);
         new LiveImport(primaries, probing, setting, allowed, claim, new SparedKeys(client))
             .run(new Cutover(client, claim));
-        known.forget();
       }
     }
   }

@@ -38,10 +38,6 @@ final class LeftOut {
     named.remove(new KeyName(key));
   }
 
-  synchronized List<byte[]> names() {
-    return named.keySet().stream().map(KeyName::bytes).toList();
-  }
-
   synchronized long count() {
     return named.size() + unnamed.values().stream().mapToLong(Tally::count).sum();
   }

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,8 +41,7 @@ final class LiveExport {
       Claim claim,
       RedisFence fence,
       SparedKeys spared,
-      boolean mayEvict,
-      boolean mayKeep) {}
+      boolean mayEvict) {}
 
   private final Setting setting;
   private final Primaries primaries;
@@ -52,9 +50,6 @@ final class LiveExport {
 
   /** Scans for keys that the cluster lacks, which are due whenever the feed lists a partition. */
   private final Deque<RedisScan> sweeps = new ArrayDeque<>();
-
-  /** The keys that the cluster lacks, and that it has not deleted from Redis. */
-  private final LeftOut kept = new LeftOut();
 
   private @Nullable FeedCursor cursor;
   private long written;
@@ -138,7 +133,6 @@ final class LiveExport {
       }
     }
     setting.spared.forget(puts.keySet());
-    puts.keySet().forEach(key -> kept.remove(key.bytes()));
     redis
         .byLink(puts.values(), FeedEvent.Put::key)
         .forEach((link, some) -> write(link, some, RedisWriter::put));
@@ -161,38 +155,7 @@ final class LiveExport {
 
   private void delete(RedisLink link, List<byte[]> keys) {
     List<byte[]> unspared = keys.stream().filter(key -> !setting.spared.has(key)).toList();
-    write(
-        link, unspared, (server, some) -> RedisWriter.deleteThoseThatFit(server, some, this::keep));
-    for (byte[] key : keys) {
-      if (setting.spared.has(key) && link.call(server -> server.exists(key))) {
-        keep(key, Omission.EARLIER);
-      }
-    }
-  }
-
-  private void keep(byte[] key, Omission why) {
-    if (kept.add(key, why)) {
-      System.out.println("only in Redis: " + LeftOut.printable(key));
-    }
-  }
-
-  /**
-   * Applications may have written and deleted such a key before any export began. The cluster soon
-   * forgets a delete, so only the operator can tell a stale value from the only copy.
-   */
-  private List<String> doubtsOfKeptKeys() {
-    redis
-        .byLink(kept.names(), key -> key)
-        .forEach(
-            (link, keys) ->
-                link.call(server -> RedisSource.absentAmong(server, keys)).forEach(kept::remove));
-    Collection<String> texts = LeftOut.describe(List.of(kept)).values();
-    return texts.isEmpty()
-        ? List.of()
-        : List.of(
-            ("only Redis has %s. Delete there any that applications have since written and deleted."
-                    + " To keep the rest, give --allow-omissions")
-                .formatted(String.join("; and ", texts)));
+    write(link, unspared, RedisWriter::deleteThoseThatFit);
   }
 
   private <T> void write(RedisLink link, List<T> items, BiConsumer<Jedis, List<T>> how) {
@@ -237,7 +200,6 @@ final class LiveExport {
     checkRedis();
     problems.addAll(
         setting.mayEvict || request.evictions() ? List.of() : redis.servers.evictions());
-    problems.addAll(setting.mayKeep || request.omissions() ? List.of() : doubtsOfKeptKeys());
     return problems.isEmpty() ? setting.fence.close(primaries.servers(), stopped) : problems;
   }
 

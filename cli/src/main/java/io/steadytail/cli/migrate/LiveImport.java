@@ -135,10 +135,6 @@ final class LiveImport {
     return followers.stream().allMatch(follower -> follower.position().copied());
   }
 
-  private boolean isPrepared() {
-    return followers.stream().allMatch(Follower::isPrepared);
-  }
-
   private long lagNanos(long nowNanos) {
     return followers.stream()
         .mapToLong(each -> nowNanos - each.position().asOfNanos())
@@ -182,21 +178,15 @@ final class LiveImport {
       Primary primary = follower.primary;
       before.put(primary, RedisLink.once(primary.address(), probing, WriteCounters::new));
     }
-    followers.forEach(Follower::prepareForCutover);
     long readNanos = System.nanoTime();
     for (long waited = 0;
-        waited
-            < (lagNanos(readNanos) > 0 || !isPrepared() ? LONGEST_DRAIN : Cutover.QUIET).toNanos();
+        waited < (lagNanos(readNanos) > 0 ? LONGEST_DRAIN : Cutover.QUIET).toNanos();
         waited = System.nanoTime() - readNanos) {
       LockSupport.parkNanos(PAUSE.toNanos());
     }
     List<String> problems = new ArrayList<>();
     if (lagNanos(readNanos) > 0) {
       problems.add("the copy is still behind after " + LONGEST_DRAIN.toSeconds() + " s");
-    } else if (!isPrepared()) {
-      problems.add(
-          "Redis has run BITFIELD, which can change a key unannounced, so its keys are being"
-              + " scanned; keep the writers blocked, and cut over again");
     }
     before.forEach((primary, counters) -> problems.addAll(writesSince(primary, counters)));
     if (!mayEvict) {

@@ -13,8 +13,7 @@ enum Omission {
   UNSTEADY(
       "changing",
       "that kept changing their type or losing fields while they were read (stop the source's writers)"),
-  RESERVED("name", "with the names that a migration uses itself"),
-  EARLIER("earlier", "that an import left out");
+  RESERVED("name", "with the names that a migration uses itself");
 
   final String label;
 

@@ -11,8 +11,6 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.JedisClientConfig;
@@ -37,8 +35,6 @@ final class Primaries {
   /** The others that have stopped answering. Only a cutover asks them again. */
   private final SequencedSet<HostAndPort> unheard = new LinkedHashSet<>();
 
-  private @Nullable KnownServers saved;
-
   /** {@code config} should have a short timeout, since servers may be dead. */
   Primaries(HostAndPort anyServer, JedisClientConfig config) {
     this.config = config;
@@ -46,26 +42,8 @@ final class Primaries {
     known.add(anyServer);
   }
 
-  /** Goes on from what earlier followers knew, and saves what it learns for later ones. */
-  void shareWith(KnownServers others) {
-    saved = others;
-    if (!isCluster) {
-      known.addAll(others.servers());
-      ids.addAll(others.histories());
-    }
-  }
-
   List<HostAndPort> find() {
-    if (isCluster) {
-      return findInCluster();
-    }
-    try {
-      return List.of(findAmongReplicas());
-    } finally {
-      if (saved != null) {
-        saved.save(Stream.concat(known.stream(), unheard.stream()).toList(), ids);
-      }
-    }
+    return isCluster ? findInCluster() : List.of(findAmongReplicas());
   }
 
   /** The servers that the last {@link #find} met, replicas included. */

@@ -15,7 +15,7 @@ import redis.clients.jedis.Jedis;
  * @param slots all of them, unless it is in a Redis Cluster
  * @param swaps how often {@code SWAPDB} has run, which names no keys
  */
-record Primary(HostAndPort address, String process, BitSet slots, long swaps) {
+record Primary(HostAndPort address, String process, BitSet slots, String swaps) {
   private static final int FIRST_SLOT_COLUMN = 8;
 
   static Primary of(Jedis redis, HostAndPort address) {
@@ -46,7 +46,7 @@ record Primary(HostAndPort address, String process, BitSet slots, long swaps) {
       throw new RedisFailure(address + " has restarted");
     } else if (!now.slots.equals(slots)) {
       throw new RedisFailure(address + " has other slots now");
-    } else if (now.swaps != swaps) {
+    } else if (!now.swaps.equals(swaps)) {
       throw new RedisFailure(address + " may have swapped its databases");
     }
   }

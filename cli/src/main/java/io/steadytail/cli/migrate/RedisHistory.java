@@ -11,7 +11,7 @@ import redis.clients.jedis.Jedis;
  * @param id of its history of replication
  * @param wipes how often each such command has run
  */
-record RedisHistory(String id, List<Long> wipes) {
+record RedisHistory(String id, List<String> wipes) {
   static RedisHistory of(Jedis redis) {
     var calls = RedisInfo.of(redis, "commandstats");
     return new RedisHistory(

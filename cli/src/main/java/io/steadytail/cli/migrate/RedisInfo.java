@@ -2,14 +2,11 @@ package io.steadytail.cli.migrate;
 
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import redis.clients.jedis.Jedis;
 
 /** A reply to {@code INFO}. Servers that imitate Redis lack many fields, which are then unknown. */
 record RedisInfo(Map<String, String> fields) {
-  private static final Pattern CALLS = Pattern.compile("^calls=(\\d{1,18})");
-
   static RedisInfo of(Jedis redis, String section) {
     return new RedisInfo(
         redis
@@ -28,12 +25,9 @@ record RedisInfo(Map<String, String> fields) {
     return text(name).filter(text -> text.matches("\\d{1,18}")).map(Long::valueOf);
   }
 
-  /** Of the section {@code commandstats}. Zero if the command has never run. */
-  long callsOf(String command) {
-    return text("cmdstat_" + command).stream()
-        .flatMap(line -> CALLS.matcher(line).results())
-        .mapToLong(found -> Long.parseLong(found.group(1)))
-        .sum();
+  /** Of the section {@code commandstats}. Empty if the command has never run. */
+  String callsOf(String command) {
+    return text("cmdstat_" + command).orElse("").replaceFirst(",.*", "");
   }
 
   /** False if it is unknown. */

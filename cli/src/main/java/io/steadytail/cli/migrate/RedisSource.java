@@ -4,14 +4,11 @@ import io.steadytail.client.Expiry;
 import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.Jedis;
-import redis.clients.jedis.Protocol;
 import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.exceptions.JedisDataException;
 
@@ -79,22 +76,9 @@ final class RedisSource {
   static List<byte[]> absentAmong(Jedis redis, List<byte[]> keys) {
     Connection connection = redis.getConnection();
     keys.forEach(key -> connection.sendCommand(Command.EXISTS, key));
-    return chosenByReply(connection, keys, count -> (Long) checked(count) == 0);
-  }
-
-  static List<byte[]> endingInZeroAmong(Jedis redis, List<byte[]> keys) {
-    Connection connection = redis.getConnection();
-    byte[] last = Protocol.toByteArray(-1);
-    keys.forEach(key -> connection.sendCommand(Command.GETRANGE, key, last, last));
-    return chosenByReply(
-        connection, keys, end -> !isWrongType(end) && Arrays.equals((byte[]) end, new byte[1]));
-  }
-
-  private static List<byte[]> chosenByReply(
-      Connection connection, List<byte[]> keys, Predicate<Object> isChosen) {
-    List<Object> replies = connection.getMany(keys.size());
+    List<Object> counts = connection.getMany(keys.size());
     return IntStream.range(0, keys.size())
-        .filter(i -> isChosen.test(replies.get(i)))
+        .filter(i -> (Long) checked(counts.get(i)) == 0)
         .mapToObj(keys::get)
         .toList();
   }

@@ -5,7 +5,6 @@ import io.steadytail.core.Item;
 import io.steadytail.core.ValueType;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -38,8 +37,7 @@ final class RedisWriter {
   }
 
   /** A key that could never have been imported stays, since Redis has the only copy. */
-  static void deleteThoseThatFit(
-      Jedis redis, List<byte[]> keys, BiConsumer<byte[], Omission> onKept) {
+  static void deleteThoseThatFit(Jedis redis, List<byte[]> keys) {
     Set<KeyName> doomed = keys.stream().map(KeyName::new).collect(Collectors.toSet());
     var sparing =
         new RedisSource.Sink() {
@@ -54,7 +52,6 @@ final class RedisWriter {
           @Override
           public void leftOut(byte[] key, Omission why) {
             doomed.remove(new KeyName(key));
-            onKept.accept(key, why);
           }
         };
     new RedisSource(redis, sparing, true).read(keys);

@@ -42,15 +42,10 @@ final class WriteCounters {
             .collect(Collectors.toMap(found -> found.group(1), found -> found.group(2)));
   }
 
-  /**
-   * The count of changes misses only {@link SilentZeros}, but a save resets it. Then any call that
-   * may write counts.
-   */
+  /** The count of changes is exact, but a save resets it. Then any call that may write counts. */
   Verdict compareWith(Jedis redis) {
     var now = new WriteCounters(redis);
-    if (!Objects.equals(calls.get(SilentZeros.COMMAND), now.calls.get(SilentZeros.COMMAND))) {
-      return Verdict.WRITTEN;
-    } else if (changes.isEmpty() || lastSave.isEmpty()) {
+    if (changes.isEmpty() || lastSave.isEmpty()) {
       return Verdict.UNKNOWN;
     } else if (now.lastSave.equals(lastSave)) {
       return now.changes.equals(changes) ? Verdict.UNWRITTEN : Verdict.WRITTEN;

@@ -1,6 +1,11 @@
 package io.steadytail.cli.migrate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.steadytail.cli.CommandFailure;
+import io.steadytail.cli.data.Patience;
+import io.steadytail.client.Op;
+import io.steadytail.client.Sets;
 import io.steadytail.client.SteadytailClient;
 import java.util.List;
 import java.util.UUID;
@@ -13,14 +18,16 @@ import redis.clients.jedis.HostAndPort;
 final class WrittenServers {
   static final String NAME = Claim.NAME + ":written";
 
+  private static final byte[] KEY = NAME.getBytes(UTF_8);
+
   /** It names its follower, so that removing it never removes a successor's. */
   record Note(String follower, HostAndPort server, String process) {
-    private String encode() {
-      return follower + " " + server + " " + process;
+    private byte[] encode() {
+      return (follower + " " + server + " " + process).getBytes(UTF_8);
     }
 
-    private static Note decode(String line) {
-      String[] words = line.split(" ", 3);
+    private static Note decode(byte[] member) {
+      String[] words = new String(member, UTF_8).split(" ", 3);
       return new Note(words[0], HostAndPort.from(words[1]), words[2]);
     }
   }
@@ -29,12 +36,12 @@ final class WrittenServers {
   private final String cluster;
 
   private final String follower;
-  private final Notes lines;
+  private final Patience patience;
 
   WrittenServers(SteadytailClient client, String clusterId) {
     cluster = clusterId + "/";
     follower = cluster + UUID.randomUUID();
-    lines = new Notes(client, NAME);
+    patience = new Patience(client);
   }
 
   /** Such a follower checks its claim in the other cluster, so nothing here can end it. */
@@ -50,14 +57,20 @@ final class WrittenServers {
   }
 
   void add(HostAndPort server, String process) {
-    lines.add(new Note(follower, server, process).encode());
+    var _ = run(Sets.add(new Note(follower, server, process).encode()));
   }
 
   List<Note> read() {
-    return lines.read().stream().map(Note::decode).toList();
+    return run(Sets.members()).stream().map(Note::decode).toList();
   }
 
   void remove(List<Note> notes) {
-    notes.forEach(note -> lines.remove(note.encode()));
+    for (Note note : notes) {
+      var _ = run(Sets.remove(note.encode()));
+    }
+  }
+
+  private <T> T run(Op<T> op) {
+    return patience.insist(() -> 0, client -> client.run(KEY, op));
   }
 }

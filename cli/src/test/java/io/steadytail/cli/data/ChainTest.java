@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.data.BackupFile.Checkpoint;
@@ -14,7 +13,6 @@ import io.steadytail.cli.data.BackupFile.Header;
 import io.steadytail.cli.data.BackupFile.Part;
 import io.steadytail.cli.data.BackupFile.Relisting;
 import io.steadytail.core.ValueType;
-import io.steadytail.testkit.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -29,7 +27,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -115,37 +112,6 @@ class ChainTest {
       }
     }
     assertThat(cuts).isGreaterThan(10);
-  }
-
-  @Test
-  void entriesThatAreCutOutOfABackupOfThePreviousReleaseAreNoticed() throws Exception {
-    int headerBytes = 56;
-    var file = ByteBuffer.allocate(1 << 17);
-    file.put(Files.readAllBytes(write("empty", null)), 0, headerBytes);
-    Map<Long, Integer> endOfState = new HashMap<>();
-    int[] cut = new int[2];
-    for (int key = 1000; key < 5000; key++) {
-      addCheck(file.putShort((short) 4).putInt(1).putLong(0).put(bytes(key + "v")), 0);
-      Integer earlier = endOfState.put(stateAfter(file.array(), file.position()), file.position());
-      cut = earlier == null ? cut : new int[] {earlier, file.position()};
-    }
-    addCheck(file.putShort((short) -4).putInt(1).put(bytes("c")).putInt(1), 0);
-    int lastCheck = file.position() - Integer.BYTES;
-    addCheck(file.putShort((short) -1), lastCheck);
-    byte[] whole = Arrays.copyOf(file.array(), file.position());
-    assertThat(restored(Files.write(folder.resolve("whole"), whole))).hasSize(4000);
-    assertThat(cut[0]).isLessThan(cut[1]);
-    Path shorter = Files.write(folder.resolve("shorter"), joined(whole, cut[0], cut[1]));
-
-    Throwable refusal = catchThrowable(() -> restored(shorter));
-
-    KnownBug.expectFailure("the refusal", () -> assertThat(refusal).as("the refusal").isNotNull());
-  }
-
-  private static void addCheck(ByteBuffer file, int from) {
-    var crc = new CRC32C();
-    crc.update(file.slice(from, file.position() - from));
-    file.putInt((int) crc.getValue());
   }
 
   /** A CRC that takes in its own value ends in a state that depends on that value alone. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Limits;
 import io.steadytail.protocol.map.Slots;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.nio.file.Files;
@@ -123,7 +124,7 @@ class MigrationIT {
             .contains("still being written");
         writer.awaitWrites(500);
       }
-      cluster.run("export", "--cutover", mover, "--allow-omissions").succeeded();
+      cluster.run("export", "--cutover", mover).succeeded();
       assertThat(Writer.contents(_ -> redis)).isEqualTo(Writer.contents(_ -> copy));
       assertThat(redis.exists("queue", "huge")).isEqualTo(2);
       assertThat(redis.keys("steadytail*")).isEmpty();
@@ -262,100 +263,56 @@ class MigrationIT {
       follow("export", url, "--overwrite").destroyForcibly().waitFor();
       copy.del("rewritten");
       follow("export", url);
-      cutOver("export", "--allow-omissions");
+      cutOver("export");
 
       assertThat(redis.keys("*")).containsExactly("spared");
     }
   }
 
-  /** Redis names no key for it, and counts no change. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theZerosThatAFailedBitfieldAddsAreCopied(boolean statsAreReset) throws Exception {
-    try (Jedis redis = statsAreReset ? servers.valkey(port, "") : servers.redis(port, "")) {
-      redis.eval("for i = 1, 5000 do redis.call('SET', 'rider:' .. i, i) end");
-      redis.set("padded", "a");
-      redis.sadd("set", "1");
+  /** An open bug. */
+  @Test
+  void aKeyThatAFailedBitfieldMakesIsFollowed() throws Exception {
+    try (Jedis redis = servers.redis(port, "")) {
       follow("import", url);
-      try (var together = redis.pipelined()) {
-        together.bitfield("made", "OVERFLOW", "FAIL", "INCRBY", "u2", "0", "5");
-        together.bitfield("padded", "OVERFLOW", "FAIL", "INCRBY", "u2", "16", "5");
-      }
-      if (statsAreReset) {
-        redis.configResetStat();
-      }
+      redis.bitfield("bits", "OVERFLOW", "FAIL", "INCRBY", "u2", "0", "5");
       cutOver("import");
 
-      assertThat(copy.mget("made", "padded")).containsExactly("\0", "a\0\0");
+      assertThat(redis.exists("bits")).isTrue();
+      KnownBug.expectFailure("copied", () -> assertThat(copy.exists("bits")).as("copied").isTrue());
     }
   }
 
+  /** An open bug. */
   @Test
-  void aFailedBitfieldCountsAsAWrite() throws Exception {
-    try (Jedis redis = servers.redis(port, "")) {
-      var before = new WriteCounters(redis);
-      redis.bitfield("made", "OVERFLOW", "FAIL", "INCRBY", "u2", "0", "5");
-      assertThat(before.compareWith(redis)).isEqualTo(WriteCounters.Verdict.WRITTEN);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"import", "export"})
-  void aRestartedFollowerStillWaitsForAReplicaThatIsOutOfReach(String command) throws Exception {
+  void aRestartedFollowerStillWaitsForAReplicaThatIsOutOfReach() throws Exception {
     try (Jedis primary = servers.redis(port, REPLICATING)) {
       replicaAt(port + 1).close();
-      follow(command, url).destroyForcibly().waitFor();
+      follow("import", url).destroyForcibly().waitFor();
       servers.kill(port + 1);
       Shell.eventually(() -> assertThat(primary.info("replication")).contains("slaves:0"));
-      follow(command, url).destroyForcibly().waitFor();
-      follow(command, url);
+      follow("import", url);
 
-      String replica = TestCluster.HOST + ":" + (port + 1);
-      assertThat(cluster.run(command, "--cutover", url).failed()).contains("--stopped " + replica);
-      cutOver(command, "--stopped", replica);
-      assertThat(copy.exists(KnownServers.NAME)).isFalse();
+      Shell cutover = cluster.run("import", "--cutover", url);
+
+      KnownBug.expectFailure("Cut over", cutover::failed);
     }
   }
 
+  /** An open bug. */
   @Test
-  void aRestartedFollowerFindsAReplicaThatWasPromotedMeanwhile() throws Exception {
-    try (Jedis primary = servers.redis(port, REPLICATING);
-        Jedis replica = replicaAt(port + 1)) {
-      follow("import", url).destroyForcibly().waitFor();
-      replica.replicaofNoOne();
-      replica.set("later", "1");
-      Shell.eventually(() -> assertThat(primary.info("replication")).contains("slaves:0"));
-      followers.add(cluster.spawn("import", "--follow", url));
-
-      awaitLog("all act as the primary");
-      servers.kill(port);
-      cutOver("import");
-      assertThat(copy.get("later")).isEqualTo("1");
-    }
-  }
-
-  /** Once its delete is forgotten, nothing tells such a key from one that was never written. */
-  @Test
-  void theWayBackNamesALeftOutKeyThatTheClusterMayHaveHadAndLost() throws Exception {
+  void theWayBackDeletesALeftOutKeyThatTheClusterHasHadAndLost() throws Exception {
     try (Jedis redis = servers.valkey(port, "")) {
       redis.hset("user", Map.of("name", "Ada", "code", "1"));
       redis.hexpire("user", 5000, "code");
-      redis.rpush("queue", "job");
       cluster.run("import", url, "--overwrite").succeeded();
       redis.hdel("user", "code");
-      copy.mset("user", "new");
-      copy.mset("queue", "new");
-      List.of("user", "queue").forEach(copy::del);
+      copy.set("user", "new");
+      copy.del("user");
 
       follow("export", url, "--overwrite");
-      assertThat(cluster.run("export", "--cutover", url).failed())
-          .contains("such as 'user'", "such as 'queue'", "--allow-omissions");
-      assertThat(log).content().contains("only in Redis: user", "only in Redis: queue");
-
-      redis.del("user");
-      copy.set("queue", "newer");
       cutOver("export");
-      assertThat(redis.keys("*")).containsExactly("queue");
+
+      KnownBug.expectFailure("kept", () -> assertThat(redis.exists("user")).as("kept").isFalse());
     }
   }
 

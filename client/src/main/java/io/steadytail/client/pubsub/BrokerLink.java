@@ -14,7 +14,6 @@ import io.steadytail.protocol.proto.PubSubProto.Interest;
 import io.steadytail.protocol.proto.PubSubProto.Interests;
 import io.steadytail.protocol.proto.PubSubProto.Publication;
 import io.steadytail.protocol.proto.PubSubProto.Result;
-import io.steadytail.protocol.proto.PubSubProto.Return;
 import io.steadytail.protocol.pubsub.Broker;
 import io.steadytail.protocol.pubsub.Envelope;
 import io.steadytail.protocol.pubsub.Topic;
@@ -27,11 +26,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +41,7 @@ final class BrokerLink implements Receiver {
   private static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int BATCH_BYTES = 64 << 10;
 
-  /** A broker keeps patient messages however long they wait, so it is sent few at a time. */
+  /** A broker must keep patient messages however busy it is, so it is sent few at a time. */
   private static final int MAX_PATIENT_BYTES = 1 << 20;
 
   private static final String NO_ROOM = "a node has reached its limit of subscriptions";
@@ -72,14 +69,6 @@ final class BrokerLink implements Receiver {
   interface Asker extends Outcome<Result> {
     /** Neither the link nor the broker holds the request now, which may be after its outcome. */
     default void onGone() {}
-
-    /**
-     * Offers a request that no broker has taken, as its link goes down. The latest comes first. If
-     * it is taken back, the link says no more of it. It must not call the link, or any outcome.
-     */
-    default boolean takeBack() {
-      return false;
-    }
   }
 
   private static final class Request {
@@ -125,12 +114,6 @@ final class BrokerLink implements Receiver {
   /** The number of its present connection. */
   private long connection;
 
-  /** The last connection that ended because the broker was stopping. */
-  private long leftConnection = -1;
-
-  /** The return that it has yet to confirm. No request leaves meanwhile. */
-  private @Nullable Return returned;
-
   /** What the broker may be holding of the unanswered requests that are patient. */
   private long patientBytes;
 
@@ -171,19 +154,14 @@ final class BrokerLink implements Receiver {
     return connection;
   }
 
-  /** Whether the broker ended that connection itself, and may still be passing its messages on. */
-  boolean hasLeft(long earlierConnection) {
-    return leftConnection == earlierConnection;
-  }
-
   /** False while subscribers may be on their way back to a broker that has lost them. */
   boolean isSettled() {
     return loop.nowNanos() - settledNanos >= 0;
   }
 
   /**
-   * The link must be up. Requests leave in order, as it has room, and are sent again only if the
-   * broker gives them back. A patient message waits for room past its deadline.
+   * The link must be up. Requests leave in order, as it has room, and are never sent again. A
+   * patient message waits for room past its deadline.
    */
   void ask(Body.Builder body, long deadlineNanos, Asker asker) {
     boolean isFirst = unsent.isEmpty();
@@ -201,7 +179,7 @@ final class BrokerLink implements Receiver {
   }
 
   private boolean brokerHasRoom(Request request) {
-    return returned == null && (request.patientBytes == 0 || patientBytes < MAX_PATIENT_BYTES);
+    return request.patientBytes == 0 || patientBytes < MAX_PATIENT_BYTES;
   }
 
   /** Runs a task once all that the broker has sent so far is here, or the link is down. */
@@ -292,7 +270,6 @@ final class BrokerLink implements Receiver {
         case DELIVERY -> owner.onDelivery(body.getDelivery());
         case RESULT -> onResult(body.getId(), body.getResult());
         case OVERRUN -> owner.onDropped(Topic.of(body.getOverrun()), OVERRUN);
-        case RETURNED -> onReturn(body.getReturned());
         default -> {}
       }
     }
@@ -336,30 +313,6 @@ final class BrokerLink implements Receiver {
     sendRequests();
   }
 
-  /** A broker that has no room is tried again at the next tick. */
-  private void onReturn(Return notice) {
-    returned = notice;
-    for (long id : List.copyOf(requests.sequencedKeySet().reversed())) {
-      Request request = Objects.requireNonNull(requests.get(id));
-      if (notice.getLeaving() || (id >= notice.getFirstId() && request.body.hasPublish())) {
-        requests.remove(id);
-        patientBytes -= request.patientBytes;
-        unsent.addFirst(request);
-      }
-    }
-    if (notice.getLeaving()) {
-      leftConnection = connection;
-      confirmReturn();
-      goDown(to.node() + " is stopping");
-    }
-  }
-
-  private void confirmReturn() {
-    if (returned != null && send(Body.newBuilder().setReturned(returned))) {
-      returned = null;
-    }
-  }
-
   private void releaseWaiters() {
     while (!waiters.isEmpty() && waiters.element().changes <= confirmed) {
       waiters.remove().done.run();
@@ -371,25 +324,20 @@ final class BrokerLink implements Receiver {
     if (network.refusalAt(to).filter(Credentials.WRONG::equals).isPresent()) {
       dropAll(to.node() + " says that " + Credentials.WRONG);
     }
-    returned = null;
+    if (state == State.DOWN) {
+      return;
+    }
     if (state == State.UP && !interests.isEmpty()) {
       LOG.warn("Subscribers here may miss messages, since the link to {} went down", to.node());
     }
-    if (state != State.DOWN) {
-      goDown("the link to " + to.node() + " went down");
-    }
-  }
-
-  private void goDown(String reason) {
     state = State.DOWN;
     connection++;
-    // Before any outcome, whose listener might publish a message that would overtake these.
-    unsent.reversed().removeIf(request -> request.asker.takeBack());
     patientBytes = 0;
     untold.clear();
     batchId = 0;
     confirmed = changes;
     releaseWaiters();
+    String reason = "the link to " + to.node() + " went down";
     while (!requests.isEmpty()) {
       giveUp(requests.pollFirstEntry().getValue(), Failure.UNCERTAIN, reason);
     }
@@ -414,7 +362,6 @@ final class BrokerLink implements Receiver {
         giveUp(request, Failure.REFUSED, "the link to " + to.node() + " is full");
       }
     }
-    confirmReturn();
     sendBatch();
     sendRequests();
     if (state == State.DIALLING && now - usedNanos > DIAL_NANOS) {

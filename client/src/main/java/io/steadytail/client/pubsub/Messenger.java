@@ -88,8 +88,7 @@ public final class Messenger {
 
   private void follow(Homes newer) {
     homes = newer;
-    publisher =
-        publisher == null ? new Publisher(loop, this::linkTo, newer, timeoutNanos) : publisher;
+    publisher = publisher == null ? new Publisher(loop, this::linkTo, newer) : publisher;
     publisher.follow(newer);
     subscribers.follow(newer);
     keepTicking();
@@ -120,7 +119,7 @@ public final class Messenger {
       refuse(outcome);
     } else {
       int partition = homes.current().partitionOf(topic.name());
-      publisher.ask(partition, request, outcome);
+      publisher.ask(partition, request, loop.nowNanos() + timeoutNanos, outcome);
     }
   }
 
@@ -169,10 +168,10 @@ public final class Messenger {
     closed = true;
     refusal = "the client is closed";
     subscribers.endAll(refusal);
-    List.copyOf(links.values()).forEach(BrokerLink::close);
     if (publisher != null) {
       publisher.refuseAll(refusal);
     }
+    List.copyOf(links.values()).forEach(BrokerLink::close);
     searches.removeIf(ChannelSearch::advance);
   }
 

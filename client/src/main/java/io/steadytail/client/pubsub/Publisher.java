@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A partition's <i>route</i> keeps its connection for as long as it can. Each new connection is
  * a new <i>turn</i>, by which a subscriber knows a message that later ones have overtaken. A route
  * leaves a running broker only once that has answered everything, and names it in later messages,
- * so that subscribers can wait for what it has yet to pass on. What a broker has not taken when its
- * link goes down comes back to the head of the route.
+ * so that subscribers can wait for what it has yet to pass on.
  */
 final class Publisher {
   private static final long MAX_HELD_BYTES = 64 << 20;
@@ -33,18 +32,16 @@ final class Publisher {
 
   private final Loop loop;
   private final Function<Endpoint, BrokerLink> links;
-  private final long timeoutNanos;
   private final long firstRoute;
   private final Map<Integer, Route> routes = new HashMap<>();
   private final Set<Route> blocked = new LinkedHashSet<>();
   private Homes homes;
   private long heldBytes;
 
-  Publisher(Loop loop, Function<Endpoint, BrokerLink> links, Homes homes, long timeoutNanos) {
+  Publisher(Loop loop, Function<Endpoint, BrokerLink> links, Homes homes) {
     this.loop = loop;
     this.links = links;
     this.homes = homes;
-    this.timeoutNanos = timeoutNanos;
     firstRoute = loop.entropy();
   }
 
@@ -53,7 +50,7 @@ final class Publisher {
     routes.values().forEach(route -> route.brokers = newer.forPublishers(route.partition));
   }
 
-  void ask(int partition, Body.Builder body, Outcome<Long> outcome) {
+  void ask(int partition, Body.Builder body, long deadlineNanos, Outcome<Long> outcome) {
     int bytes = REQUEST_BYTES + (body.hasPublish() ? body.getPublish().getSerializedSize() : 0);
     // Patient messages are bounded by their sender, and once they have timed out by their link.
     if (heldBytes + bytes > MAX_HELD_BYTES && !BrokerLink.isPatient(body)) {
@@ -62,12 +59,12 @@ final class Publisher {
     }
     heldBytes += bytes;
     Route route = routes.computeIfAbsent(partition, Route::new);
-    route.waiting.add(new Request(route, body, bytes, loop.nowNanos() + timeoutNanos, outcome));
+    route.waiting.add(new Request(route, body, bytes, deadlineNanos, outcome));
     route.advance();
   }
 
   void retry() {
-    List.copyOf(blocked).forEach(Route::retry);
+    List.copyOf(blocked).forEach(Route::advance);
   }
 
   void refuseAll(String reason) {
@@ -84,24 +81,9 @@ final class Publisher {
     private long connection;
     private long turn = -1;
 
-    /** When it last took requests back. They may have waited long, with no broker out of reach. */
-    private long tookBackNanos = loop.nowNanos() - timeoutNanos;
-
     Route(int partition) {
       this.partition = partition;
       brokers = homes.forPublishers(partition);
-    }
-
-    void takeBack(Request request) {
-      unanswered--;
-      waiting.addFirst(request);
-      tookBackNanos = loop.nowNanos();
-      blocked.add(this);
-    }
-
-    void retry() {
-      advance();
-      refuseOverdue();
     }
 
     void advance() {
@@ -114,11 +96,13 @@ final class Publisher {
               .getPublishBuilder()
               .setRoute(firstRoute + partition)
               .setTurn(turn)
-              .clearFormerBrokers()
               .addAllFormerBrokers(formerBrokers);
         }
         unanswered++;
         way.ask(request.body, request.deadlineNanos, request);
+      }
+      if (way == null) {
+        refuseOverdue();
       }
       if (waiting.isEmpty()) {
         blocked.remove(this);
@@ -128,17 +112,13 @@ final class Publisher {
     }
 
     private void refuseOverdue() {
-      if (waiting.isEmpty()) {
-        return;
-      }
+      // Deadlines rise along the queue. While the old broker is answering, nothing is out of reach.
+      boolean isMoving = link != null;
       long now = loop.nowNanos();
-      // While the old broker is answering, or another is being dialled, not all are out of reach.
-      boolean hasHope = link != null || isDialling() || now - tookBackNanos < timeoutNanos;
-      // Deadlines rise along the queue.
       refuse(
           waiting.stream()
               .takeWhile(each -> now - each.deadlineNanos >= 0)
-              .filter(each -> !(hasHope && BrokerLink.isPatient(each.body)))
+              .filter(each -> !(isMoving && BrokerLink.isPatient(each.body)))
               .toList(),
           "none of the channel's nodes can be reached");
     }
@@ -159,9 +139,10 @@ final class Publisher {
         } else if (unanswered > 0) {
           return null;
         }
-        noteFormer(link);
-      } else if (link != null && link.hasLeft(connection)) {
-        noteFormer(link);
+        formerBrokers.add(link.nameHash());
+        if (formerBrokers.size() > MOST_FORMER_BROKERS) {
+          formerBrokers.remove();
+        }
       }
       link = choose();
       if (link != null) {
@@ -171,27 +152,17 @@ final class Publisher {
       return link;
     }
 
-    private void noteFormer(BrokerLink broker) {
-      formerBrokers.add(broker.nameHash());
-      if (formerBrokers.size() > MOST_FORMER_BROKERS) {
-        formerBrokers.remove();
-      }
-    }
-
-    private boolean isDialling() {
-      return brokers.stream().map(links).anyMatch(each -> each.state() == State.DIALLING);
-    }
-
     /** A broker that may lack subscribers is used only once no better one is being dialled. */
     private @Nullable BrokerLink choose() {
-      List<BrokerLink> up =
-          brokers.stream().map(links).filter(each -> each.state() == State.UP).toList();
+      List<BrokerLink> all = brokers.stream().map(links).toList();
+      List<BrokerLink> up = all.stream().filter(each -> each.state() == State.UP).toList();
       for (BrokerLink each : up) {
         if (each.isSettled() && homes.isKnown(partition, each.to)) {
           return each;
         }
       }
-      return isDialling() || up.isEmpty() ? null : up.getFirst();
+      boolean mayImprove = all.stream().anyMatch(each -> each.state() == State.DIALLING);
+      return mayImprove || up.isEmpty() ? null : up.getFirst();
     }
   }
 
@@ -201,9 +172,6 @@ final class Publisher {
     private final Route route;
     final int bytes;
     private final Outcome<Long> outcome;
-
-    /** One that timed out may be given back, and sent again. */
-    private boolean hasOutcome;
 
     Request(Route route, Body.Builder body, int bytes, long deadlineNanos, Outcome<Long> outcome) {
       this.route = route;
@@ -215,25 +183,13 @@ final class Publisher {
 
     @Override
     public void succeeded(Result result) {
-      if (!hasOutcome) {
-        hasOutcome = true;
-        outcome.succeeded(result.getCount());
-      }
+      outcome.succeeded(result.getCount());
     }
 
     @Override
     public void failed(Failure failure, String reason) {
       boolean onlyAsked = failure == Failure.UNCERTAIN && !body.hasPublish();
-      if (!hasOutcome) {
-        hasOutcome = true;
-        outcome.failed(onlyAsked ? Failure.REFUSED : failure, reason);
-      }
-    }
-
-    @Override
-    public boolean takeBack() {
-      route.takeBack(this);
-      return true;
+      outcome.failed(onlyAsked ? Failure.REFUSED : failure, reason);
     }
 
     @Override

@@ -18,7 +18,6 @@ import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.change.Life;
-import io.steadytail.protocol.change.Queries;
 import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply.Held;
@@ -84,10 +83,6 @@ public final class Change {
   private int era;
   private List<Long> losses = List.of();
   private long beganNanos;
-  private List<Command> readFor = List.of();
-
-  /** Whether a read has found a collection that no reply can hold, so that the next is a query. */
-  private boolean isLarge;
 
   /** The earliest settled time in the read's replies. If two gave one, it has surely come. */
   private long passedMillis = Long.MAX_VALUE;
@@ -143,13 +138,11 @@ public final class Change {
 
   private void readFirst() {
     List<Command> commands = batch.commands();
-    readFor = commands;
     var reading = new Reading();
     Read.startToChange(
         context,
         key,
         Commands.readValue(commands),
-        isLarge ? Queries.of(commands) : List.of(),
         wantOf(commands),
         Commands.countFromNow(commands),
         (int) Commands.bytes(commands),
@@ -198,12 +191,7 @@ public final class Change {
     var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis(), mark.type());
     Predicate<Watch> unchanged =
         watch -> watch.isStill(mark.version(), content.exists(), mark.stamp().era(), losses);
-    if (content.type() == ValueType.REPLY) {
-      answerByQuery(commands, content, unchanged);
-    } else if (content.isOnlyInPages() && !isLarge && !Queries.of(commands).isEmpty()) {
-      isLarge = true; // Its home would give it a new version, which ends others' watches.
-      readFirst();
-    } else if (!tries || content.isOnlyInPages() || mayOutgrowAnArray(content, commands)) {
+    if (!tries || content.isOnlyInPages() || mayOutgrowAnArray(content, commands)) {
       handOver(commands, mark.version(), era);
     } else if (Commands.haveScript(commands)) {
       var job = Interpreter.Job.of(key, commands, content, time.knownMillis(), unchanged);
@@ -214,20 +202,9 @@ public final class Change {
     }
   }
 
-  private void answerByQuery(List<Command> commands, Content reply, Predicate<Watch> unchanged) {
-    if (commands.equals(readFor)) {
-      batch.succeeded(
-          Queries.answers(
-              commands, reply, (outline, held) -> tryOn(held, outline, unchanged).answers()));
-    } else {
-      readFirst(); // A caller has left.
-    }
-  }
-
   /** A trial on the array would refuse at its limit, which the replicas' pages don't have. */
   private boolean mayOutgrowAnArray(Content content, List<Command> commands) {
     return content.type() != ValueType.STRING
-        && commands.stream().anyMatch(Commands::isWrite)
         && context.routes.clusterVersion() >= ClusterVersion.RELEASE_0_6
         && content.valueBytes() + Commands.bytes(commands) > Limits.MAX_CHANGED_VALUE_BYTES / 4;
   }

@@ -3,7 +3,6 @@ package io.steadytail.client.quorum;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.Watched;
-import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
@@ -11,7 +10,6 @@ import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
-import io.steadytail.protocol.change.Queries;
 import io.steadytail.protocol.change.Sequence;
 import io.steadytail.protocol.change.Transactions;
 import io.steadytail.protocol.change.Watch;
@@ -53,9 +51,6 @@ final class JointRead {
   private @Nullable ObjLongConsumer<Outcome<List<Answer>>> throughTheHome;
 
   private int trials;
-
-  /** Empty until its only key turns out to be a collection that no reply can hold. */
-  private List<Command> query = List.of();
 
   private record Seen(Watch watch, Content content, long nowMillis) {
     boolean isAsIn(Watch earlier) {
@@ -136,22 +131,9 @@ final class JointRead {
       succeed(Transactions.aborted(commands).answers());
       return;
     }
-    Seen firstSeen = of(found, keys.getFirst());
-    if (firstSeen.content.type() == ValueType.REPLY) {
-      succeed(
-          Queries.answers(
-              commands,
-              firstSeen.content,
-              (outline, held) ->
-                  Interpreter.Job.of(
-                          first, outline, Map.of(keys.getFirst(), held), firstSeen.nowMillis)
-                      .apply(Sequence.Scripts.NONE)
-                      .answers()));
-      return;
-    }
     Map<ByteBuffer, Content> bases = new HashMap<>();
     found.forEach((key, seen) -> bases.put(key, seen.content));
-    var job = Interpreter.Job.of(first, commands, bases, firstSeen.nowMillis);
+    var job = Interpreter.Job.of(first, commands, bases, of(found, keys.getFirst()).nowMillis);
     long bytes = bases.values().stream().mapToLong(Content::valueBytes).sum();
     if (Commands.haveScript(commands)) {
       context.settings.interpreter().run(job, context.loop, this::conclude);
@@ -170,15 +152,6 @@ final class JointRead {
       succeed(Transactions.overLimit(commands).answers());
     } else {
       start();
-    }
-  }
-
-  private void onTooLarge() {
-    if (keys.size() == 1 && query.isEmpty() && !Queries.of(commands).isEmpty()) {
-      query = Queries.of(commands);
-      start();
-    } else {
-      succeed(Transactions.overLimit(commands).answers());
     }
   }
 
@@ -222,7 +195,7 @@ final class JointRead {
         running++;
         ByteBuffer key = unread.next();
         WatchedRead.startEvenByProxy(
-            context, key.array(), withValues, query, background, deadlineNanos, new One(key));
+            context, key.array(), withValues, background, deadlineNanos, new One(key));
       }
       if (!hasEnded && running == 0) {
         hasEnded = true;
@@ -254,7 +227,7 @@ final class JointRead {
         bytes += withValues ? Math.max(0, content.valueBytes()) : 0;
         if (bytes > Answers.MAX_BYTES || (withValues && content.isOnlyInPages())) {
           giveUp();
-          onTooLarge();
+          succeed(Transactions.overLimit(commands).answers());
         } else if (kept.growTo(bytes)) {
           advance();
         } else {

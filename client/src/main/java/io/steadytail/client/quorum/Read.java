@@ -119,7 +119,6 @@ public final class Read extends Operation<@Nullable Found> {
       Context context,
       byte[] key,
       boolean withValue,
-      List<Command> query,
       Want want,
       boolean needsTime,
       int operandBytes,
@@ -131,7 +130,6 @@ public final class Read extends Operation<@Nullable Found> {
     context.hedges.earn(now);
     var read =
         new Read(context, key, Slots.of(key), withValue, 1, background, deadlineNanos, outcome);
-    read.query = query;
     read.voteWant = want;
     read.needsTime = needsTime;
     read.operandBytes = operandBytes;

@@ -6,7 +6,6 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.Watched;
 import io.steadytail.client.tally.ReadTally;
-import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply.Held;
@@ -36,8 +35,7 @@ public final class WatchedRead implements Read.Listener, Outcome<@Nullable Found
       Outcome<Watched> outcome) {
     Outcome<Watched> whole =
         withValue ? new Download(context, key, background, deadlineNanos, outcome) : outcome;
-    new WatchedRead(whole, false)
-        .start(context, key, withValue, List.of(), background, deadlineNanos);
+    new WatchedRead(whole, false).start(context, key, withValue, background, deadlineNanos);
   }
 
   /** For a watch that only other reads are compared with. It is served whenever they are. */
@@ -45,24 +43,17 @@ public final class WatchedRead implements Read.Listener, Outcome<@Nullable Found
       Context context,
       byte[] key,
       boolean withValue,
-      List<Command> query,
       boolean background,
       long deadlineNanos,
       Outcome<Watched> outcome) {
-    new WatchedRead(outcome, true).start(context, key, withValue, query, background, deadlineNanos);
+    new WatchedRead(outcome, true).start(context, key, withValue, background, deadlineNanos);
   }
 
   private void start(
-      Context context,
-      byte[] key,
-      boolean withValue,
-      List<Command> query,
-      boolean background,
-      long deadlineNanos) {
+      Context context, byte[] key, boolean withValue, boolean background, long deadlineNanos) {
     context.counters.add(Count.READS);
-    var read = new Read(context, key, Slots.of(key), withValue, 1, background, deadlineNanos, this);
-    read.query = query;
-    read.startHeardBy(this);
+    new Read(context, key, Slots.of(key), withValue, 1, background, deadlineNanos, this)
+        .startHeardBy(this);
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.steadytail.cluster.admin;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.steadytail.cluster.wire.Control.Report;
 import io.steadytail.cluster.wire.IndexLimit;
 import io.steadytail.cluster.wire.Outlook;
 import io.steadytail.protocol.map.Member;
@@ -11,7 +10,6 @@ import io.steadytail.replica.ShardStatus.Behind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * When {@code status} may name a command that can't be undone. That a node doesn't answer here is
@@ -31,9 +29,6 @@ final class Advice {
 
   /** For nodes that don't answer here. A known cause goes before any guess. */
   String onSilence(List<Integer> nodes) {
-    if (!census.parted.isEmpty()) {
-      return onParting();
-    }
     for (int node : nodes) {
       String refusal = census.refusals.get(node);
       if (refusal != null) {
@@ -42,31 +37,6 @@ final class Advice {
       }
     }
     return guessAtSilence(nodes);
-  }
-
-  /**
-   * For nodes whose maps have parted from the census's. That may be the one that was given up, so
-   * this gives the facts, and leaves the choice to the operator.
-   */
-  String onParting() {
-    String others = census.names(census.parted.keySet(), ", ");
-    String own = census.names(census.reports.keySet(), ", ");
-    boolean areLater =
-        census.parted.values().stream()
-            .anyMatch(it -> requireNonNull(it.history()).seemsLaterThan(census.map.history()));
-    return ("a disk that was given up has come back. Serving: %s. The later history, by the clocks:"
-            + " %s. If this lasts, stop the nodes whose disks you gave up, move their folders away,"
-            + " and start them with empty ones")
-        .formatted(leased(), areLater ? others : own);
-  }
-
-  private String leased() {
-    List<Integer> nodes =
-        Stream.concat(census.reports.values().stream(), census.parted.values().stream())
-            .filter(report -> report.lease().inForce())
-            .map(Report::node)
-            .toList();
-    return nodes.isEmpty() ? "none" : census.names(nodes, ", ");
   }
 
   private String guessAtSilence(List<Integer> nodes) {
@@ -99,9 +69,6 @@ final class Advice {
 
   /** For partitions whose replicas say that two of their disks are lost. */
   String onLoss(List<Behind> waiting, List<Integer> lost) {
-    if (!census.parted.isEmpty()) {
-      return onParting();
-    }
     // A wrong map gives a partition to empty nodes, until its real holders are heard.
     boolean looksEmpty =
         waiting.stream()

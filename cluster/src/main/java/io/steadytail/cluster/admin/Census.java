@@ -25,9 +25,6 @@ final class Census {
   final ClusterMap map;
   final NavigableMap<Integer, Report> reports = new TreeMap<>();
 
-  /** The answers of nodes whose maps have parted from this one. They count as silent. */
-  final NavigableMap<Integer, Report> parted = new TreeMap<>();
-
   /** Why this process could not talk to some of the silent nodes. */
   final Map<Integer, String> refusals = new HashMap<>();
 
@@ -39,9 +36,7 @@ final class Census {
   Census(ClusterMap map, Collection<Report> answers) {
     this.map = map;
     for (Report report : answers) {
-      if (report.hasPartedFrom(map)) {
-        parted.put(report.node(), report);
-      } else if (map.member(report.node()) != null && !map.isRemoved(report.node())) {
+      if (map.member(report.node()) != null && !map.isRemoved(report.node())) {
         reports.put(report.node(), report);
         unaccounted.put(report.node(), -report.whole());
         Map<Integer, Behind> byPartition = new HashMap<>();

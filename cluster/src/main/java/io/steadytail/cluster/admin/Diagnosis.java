@@ -84,12 +84,9 @@ final class Diagnosis {
       moving += placement.phase() == Phase.STABLE ? 0 : 1;
       swapped += placement.phase() == Phase.SWAPPED ? 1 : 0;
     }
-    examineParting();
     examineLeases();
     examineLosses();
-    census.map.members().values().stream()
-        .filter(node -> !census.parted.containsKey(node.id()))
-        .forEach(this::examine);
+    census.map.members().values().forEach(this::examine);
     if (swapped > 0) {
       problems.add(
           new Problem("a move is handing over, with two voters", swapped, null, BY_ITSELF));
@@ -133,14 +130,6 @@ final class Diagnosis {
         census.map.members().values().stream().sorted(BY_NAME).map(this::nodeStatus).toList());
   }
 
-  private void examineParting() {
-    if (!census.parted.isEmpty()) {
-      String what =
-          "another history of the cluster runs on " + census.names(census.parted.keySet(), ", ");
-      problems.add(new Problem(what, 0, null, advice.onParting()));
-    }
-  }
-
   /** Nodes lose their leases together and for one cause, so they are one problem. */
   private void examineLeases() {
     List<Integer> without =
@@ -156,9 +145,6 @@ final class Diagnosis {
   }
 
   private String remedyForNoLease() {
-    if (!census.parted.isEmpty()) {
-      return advice.onParting();
-    }
     IntPredicate runs = census.reports::containsKey;
     IntPredicate numbered =
         node -> requireNonNull(census.reports.get(node)).unnumberedMillis() == null;
@@ -286,9 +272,6 @@ final class Diagnosis {
       String what = node.name() + " can't start Lua, so it refuses its Redis clients' scripts";
       warnings.add(new Problem(what, 0, null, "its log says why: mend that, or restart it"));
     }
-    Arrears arrears = Arrears.of(node, report);
-    problems.addAll(arrears.problems());
-    warnings.addAll(arrears.warnings());
     examineContact(node);
     examineSetAside(node);
     boolean starved = examineRoom(node, report);

@@ -1,7 +1,5 @@
 package io.steadytail.cluster.admin;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.steadytail.cluster.wire.Control.AskReport;
 import io.steadytail.cluster.wire.Control.Report;
 import io.steadytail.cluster.wire.Survey;
@@ -19,7 +17,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -114,7 +111,8 @@ final class Inquiry {
   }
 
   private CompletableFuture<Census> censusOfOwn(ClusterMap last, boolean withFigures) {
-    Predicate<ClusterMap> isNewer = map -> map.supersedes(last);
+    Predicate<ClusterMap> isNewer =
+        map -> map.clusterId().equals(last.clusterId()) && map.version() > last.version();
     return census(last, withFigures, true)
         .thenCompose(
             now ->
@@ -135,20 +133,19 @@ final class Inquiry {
           new IllegalStateException("only nodes that were given up by force answer now"));
     }
     lineage = Generation.lineageOf(map.version());
-    return reports(map, withFigures)
+    return ask(map.present(), new AskReport(withFigures), Report.class)
         .thenCompose(
             reports -> {
               List<Endpoint> ahead =
                   reports.entrySet().stream()
                       .filter(entry -> entry.getValue().mapVersion() > map.version())
-                      .filter(entry -> !entry.getValue().hasPartedFrom(map))
                       .sorted(
                           (a, b) ->
                               Long.compare(b.getValue().mapVersion(), a.getValue().mapVersion()))
                       .map(Map.Entry::getKey)
                       .limit(1)
                       .toList();
-              known = reports.values().stream().allMatch(r -> r.hasPartedFrom(map)) ? null : map;
+              known = reports.isEmpty() ? null : map;
               if (ahead.isEmpty()) {
                 Census now = censusOf(map, reports.values());
                 // A machine that is busy, or has just started this process, misses answers.
@@ -159,7 +156,7 @@ final class Inquiry {
                     ? census(map, withFigures, false)
                     : CompletableFuture.completedFuture(now);
               }
-              return fetchMap(ahead, newer -> !newer.hasPartedFrom(map))
+              return fetchMap(ahead, _ -> true)
                   .exceptionally(_ -> map)
                   .thenCompose(
                       newer -> {
@@ -168,26 +165,6 @@ final class Inquiry {
                             ? census(newer, withFigures, false)
                             : CompletableFuture.completedFuture(censusOf(newer, reports.values()));
                       });
-            });
-  }
-
-  /** Status must also name a seed from another history, which this map may lack or have removed. */
-  private CompletableFuture<Map<Endpoint, Report>> reports(ClusterMap map, boolean isForStatus) {
-    Set<String> listed = map.present().stream().map(Member::address).collect(toSet());
-    Predicate<Endpoint> isUnlisted = node -> !listed.contains(node.address());
-    List<Endpoint> asked =
-        Stream.concat(
-                map.present().stream().map(Member::control),
-                isForStatus ? seeds.stream().filter(isUnlisted) : Stream.empty())
-            .toList();
-    return askAt(asked, new AskReport(isForStatus), Report.class)
-        .thenApply(
-            heard -> {
-              heard
-                  .entrySet()
-                  .removeIf(
-                      it -> isUnlisted.test(it.getKey()) && !it.getValue().hasPartedFrom(map));
-              return heard;
             });
   }
 

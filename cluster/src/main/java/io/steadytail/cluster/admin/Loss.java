@@ -188,22 +188,6 @@ public final class Loss {
     }
   }
 
-  /** Fails if the map has forgotten a node that has copies. The loss would leave it behind. */
-  void requireAllListed() {
-    List<Integer> unlisted =
-        copies.values().stream()
-            .filter(answer -> !answer.values().isEmpty())
-            .map(Control.Copies::node)
-            .filter(node -> census.map.member(node) == null || census.member(node).isStandIn())
-            .toList();
-    if (!unlisted.isEmpty()) {
-      throw new IllegalStateException(
-          ("nothing was changed: the map has forgotten %s, which runs and has copies. Repeat the"
-                  + " command once it has joined again, or stop it to go on without them")
-              .formatted(census.names(unlisted, ", ")));
-    }
-  }
-
   /** Fails if this would give up anything that {@code assessed} did not. */
   void requireNoWorseThan(Loss assessed) {
     Set<Integer> gone = new TreeSet<>();

@@ -45,7 +45,6 @@ record LossSteps(Inquiry inquiry, List<String> names) {
             loss -> {
               Loss agreed = requireNonNullElse(assessed, loss);
               loss.requireNoWorseThan(agreed);
-              loss.requireAllListed();
               return LossCount.raise(inquiry, now).thenCompose(then -> order(then, agreed));
             });
   }

@@ -115,24 +115,19 @@ public final class MapRebuild {
 
   private void hear(Recalled answer) {
     ClusterMap map = Objects.requireNonNullElse(answer.map(), start);
-    if (!map.clusterId().equals(start.clusterId()) || map.hasPartedFrom(start)) {
+    if (!map.clusterId().equals(start.clusterId())) {
       return;
     }
     int lineage = Generation.lineageOf(map.version());
     if (lineage > Generation.lineageOf(start.version())) {
       throw new IllegalStateException(answer.self().name() + " has a map of a later lineage");
     }
-    boolean sharesBranch = map.isOnBranchOf(start);
-    if (!sharesBranch && map.supersedes(start)) {
-      throw new IllegalStateException(answer.self().name() + " has a map of a later branch");
-    }
     if (answer.led()) {
       callOffUnlessForced(answer);
     }
     clusterVersion = Math.max(clusterVersion, map.clusterVersion());
     newest = map.version() > newest.version() ? map : newest;
-    // A map from another branch may be of a disk that was given up, however low its version.
-    if (sharesBranch && lineage == Generation.lineageOf(start.version())) {
+    if (lineage == Generation.lineageOf(start.version())) {
       map.members().values().forEach(this::learn);
     }
     // Of two processes under one name, the one at the map's address is the member.

@@ -3,7 +3,6 @@ package io.steadytail.cluster.join;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.steadytail.cluster.raft.SeatHolder;
 import io.steadytail.cluster.wire.Control.Charter;
 import io.steadytail.cluster.wire.Control.Hello;
 import io.steadytail.cluster.wire.Control.Refusal;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +61,7 @@ public final class Admission {
   private final List<Endpoint> seeds;
   private final ClusterName name;
   private final long life;
-  private final SeatHolder seats;
+  private final LongSupplier token;
   private final Verdict verdict;
   private Member self;
   private @Nullable UUID clusterId;
@@ -83,7 +83,7 @@ public final class Admission {
       List<Endpoint> seeds,
       ClusterName name,
       long life,
-      SeatHolder seats,
+      LongSupplier token,
       Verdict verdict) {
     this.loop = loop;
     this.network = network;
@@ -94,7 +94,7 @@ public final class Admission {
     this.seeds = new ArrayList<>(seeds);
     this.name = name;
     this.life = life;
-    this.seats = seats;
+    this.token = token;
     this.verdict = verdict;
     Collections.shuffle(this.seeds, loop.random());
     folderCheck = new FolderCheck(loop, network, self, this.seeds, name);
@@ -167,16 +167,13 @@ public final class Admission {
     if (!asking || listed == null || !listed.isPlacedLike(self) || !isOfOwnCluster(charter)) {
       return;
     }
-    if (moved != null && moved.map().hasPartedFrom(charter.map())) {
-      return;
-    }
     if (moved != null
         && Generation.lineageOf(charter.map().version())
             < Generation.lineageOf(moved.map().version())) {
       return;
     }
     stopAsking();
-    boolean founding = clusterId == null && charter.founders().contains(seats.token());
+    boolean founding = clusterId == null && charter.founders().contains(token.getAsLong());
     clusterId = charter.map().clusterId();
     long disk = moved != null ? moved.disk() : founding ? DiskNumber.FIRST : DiskNumber.NONE;
     long knownDisk = moved != null ? moved.latestDisk() : disk;
@@ -234,7 +231,7 @@ public final class Admission {
                 .start(
                     saved,
                     informant,
-                    identity -> admitInPlace(saved, identity),
+                    identity -> admit(identity, null, false),
                     objection -> refuse(objection, Ending.REPLACED));
           } else {
             // It may be a copy of a running node's folder, so the leader has to agree first.
@@ -244,17 +241,6 @@ public final class Admission {
           }
         },
         objection -> refuse(objection, Ending.REFUSED));
-  }
-
-  private void admitInPlace(Identity saved, Identity checked) {
-    if (checked.map().hasPartedFrom(saved.map())) {
-      LOG.warn("This disk was given up. It takes the map with which the cluster has gone on");
-      seats.retire();
-      file.save(checked);
-      file.whenSaved(() -> admit(checked, null, false));
-    } else {
-      admit(checked, null, false);
-    }
   }
 
   private void startAsking() {
@@ -301,8 +287,7 @@ public final class Admission {
 
   private void greet() {
     ClusterName wanted = clusterId == null ? name : ClusterName.NONE;
-    Hello hello =
-        new Hello(self, wanted, seats.token(), false, moved == null ? null : moved.map().history());
+    Hello hello = new Hello(self, wanted, token.getAsLong(), false);
     List<Endpoint> asked = clusterId == null ? search.seedsToAsk() : seeds;
     if (!asked.isEmpty()) {
       Endpoint seed = asked.get(hellos % asked.size());

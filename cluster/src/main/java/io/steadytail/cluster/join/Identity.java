@@ -6,7 +6,6 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.DiskNumber;
 import io.steadytail.protocol.map.Member;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Whose folder this is, with the last map that it saw, which names the cluster.
@@ -36,23 +35,9 @@ public record Identity(
   /** A map that has forgotten this node doesn't do: replicas can't run without a place in it. */
   public boolean mayAdopt(ClusterMap other) {
     Member listed = other.member(id);
-    return other.supersedes(map)
+    return other.clusterId().equals(map.clusterId())
+        && other.version() > map.version()
         && (other.named(name) != null || (listed != null && !listed.isStandIn()));
-  }
-
-  /** Whether the cluster has gone on from folders that were made before this node joined. */
-  public boolean isLeftBehindBy(ClusterMap other) {
-    return other.supersedes(map) && !other.isOnBranchOf(map) && other.member(id) == null;
-  }
-
-  /**
-   * That of a folder which leaves its history for another. Its disk is new to that one.
-   *
-   * @return null if that map lacks this node, or has it at another address
-   */
-  public @Nullable Identity givingWayTo(ClusterMap other) {
-    Identity next = withoutNumber().withMap(other);
-    return next.isListed() && next.member().isPlacedLike(member()) ? next : null;
   }
 
   public Identity knowingOf(long number) {

@@ -5,7 +5,6 @@ import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.protocol.map.ClusterMap;
-import io.steadytail.replica.Provenance;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -27,7 +26,7 @@ public final class SpareMap {
   private final Loop shard;
   private final Consumer<IntConsumer> storeFormat;
   private final SavedFile<byte[]> file;
-  private final Provenance files;
+  private final boolean mayBeOld;
   private @Nullable ClusterMap newest;
   private @Nullable ClusterMap durable;
 
@@ -41,22 +40,17 @@ public final class SpareMap {
       Loop shard,
       Disk shardsDisk,
       Consumer<IntConsumer> storeFormat,
-      Provenance files) {
+      boolean mayBeOld) {
     this.control = control;
     this.shard = shard;
     this.storeFormat = storeFormat;
-    this.files = files;
+    this.mayBeOld = mayBeOld;
     file = SavedFile.withSmallReserve(shard, shardsDisk, FILE, byte[].class);
   }
 
   /** Whether the folder is known to be a copy. */
   public boolean mayBeOld() {
-    return files.isCopy();
-  }
-
-  /** Whether an operator has had the cluster go on from it all the same. */
-  public boolean isForced() {
-    return files == Provenance.FORCED;
+    return mayBeOld;
   }
 
   /** Hands over what the control folder says, less whatever this copy shows to be out of date. */
@@ -85,14 +79,13 @@ public final class SpareMap {
     ClusterMap kept = json == null ? null : Json.read(json, ClusterMap.class);
     newest = kept;
     durable = kept;
-    boolean hasParted = kept != null && kept.hasPartedFrom(saved.map());
-    Identity own = mayBeOld() || lost || hasParted ? saved.withoutNumber() : saved;
+    Identity own = mayBeOld || lost ? saved.withoutNumber() : saved;
     return kept != null && own.mayAdopt(kept) ? own.withMap(kept) : own;
   }
 
-  /** Starts to save the map, unless its members and its branch are those of the last. */
+  /** Starts to save the map, unless its members are those of the last. */
   public void keep(ClusterMap map) {
-    if (newest == null || !newest.members().equals(map.members()) || !newest.isOnBranchOf(map)) {
+    if (newest == null || !newest.members().equals(map.members())) {
       newest = map;
       // Encoded here, since reads wait for the shard's loop.
       byte[] json = Json.write(map);

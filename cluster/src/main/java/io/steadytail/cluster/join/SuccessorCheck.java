@@ -1,18 +1,14 @@
 package io.steadytail.cluster.join;
 
-import io.steadytail.cluster.join.PartedMaps.Side;
-import io.steadytail.cluster.wire.Control.Recall;
-import io.steadytail.cluster.wire.Control.Recalled;
 import io.steadytail.cluster.wire.Occupant;
 import io.steadytail.cluster.wire.Survey;
 import io.steadytail.core.Loop;
-import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Follow;
+import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Network;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +32,7 @@ final class SuccessorCheck {
   }
 
   /**
-   * @param informant a node whose map may be newer than the folder's, or from another history
+   * @param informant a node whose map may be newer than the folder's
    * @param passed hears what the folder says, and of any later disk
    */
   void start(
@@ -44,53 +40,35 @@ final class SuccessorCheck {
       @Nullable Member informant,
       Consumer<Identity> passed,
       Consumer<String> refused) {
-    new Survey<>(loop, network, new Recall(saved.map().digest()), Recalled.class)
+    new Survey<>(loop, network, Follow.FROM_NOTHING, MapDelta.class)
         .ask(
             informant == null ? List.of() : List.of(informant.control()),
             PATIENCE,
             survey -> {
-              Side other = sideOf(survey).orElse(new Side(saved.map(), false));
-              if (!PartedMaps.atStart(saved.map(), other).givesWay()) {
-                lookAt(newestListing(saved, other.map()), saved, passed, refused);
-                return;
-              }
-              Identity next = saved.givingWayTo(other.map());
-              if (next == null) {
-                refused.accept(PartedMaps.leftBehindMessage(saved.name()));
-              } else {
-                lookAt(next.member(), next, passed, refused);
-              }
+              Member listed = newestListing(saved, survey);
+              Occupant.find(
+                  loop,
+                  network,
+                  listed,
+                  saved.map().clusterId(),
+                  life,
+                  PATIENCE,
+                  found -> {
+                    if (found == Occupant.ANOTHER) {
+                      refused.accept(Occupant.objection(listed));
+                    } else {
+                      passed.accept(saved.knowingOf(listed.disk()));
+                    }
+                  });
             });
   }
 
-  private void lookAt(
-      Member listed, Identity saved, Consumer<Identity> passed, Consumer<String> refused) {
-    Occupant.find(
-        loop,
-        network,
-        listed,
-        saved.map().clusterId(),
-        life,
-        PATIENCE,
-        found -> {
-          if (found == Occupant.ANOTHER) {
-            refused.accept(Occupant.objection(listed));
-          } else {
-            passed.accept(saved.knowingOf(listed.disk()));
-          }
-        });
-  }
-
-  /** Empty if no other map than the folder's was shown. */
-  private static Optional<Side> sideOf(Survey<Recalled> survey) {
+  private static Member newestListing(Identity saved, Survey<MapDelta> survey) {
     return survey.answers().values().stream()
+        .filter(delta -> delta.advances(saved.map()) && delta.advances(null))
+        .map(delta -> delta.applyTo(null).named(saved.name()))
+        .filter(listed -> listed != null)
         .findFirst()
-        .flatMap(
-            said -> Optional.ofNullable(said.map()).map(map -> new Side(map, said.hasLease())));
-  }
-
-  private static Member newestListing(Identity saved, ClusterMap other) {
-    Member listed = other.supersedes(saved.map()) ? other.named(saved.name()) : null;
-    return Objects.requireNonNullElse(listed, saved.member());
+        .orElse(saved.member());
   }
 }

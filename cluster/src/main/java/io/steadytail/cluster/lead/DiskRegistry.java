@@ -42,7 +42,7 @@ final class DiskRegistry {
   /** By id, the last request, and the last roll before it was first made. */
   private final Map<Integer, Asked> firstAsked = new HashMap<>();
 
-  private record Asked(long life, long disk, long round, boolean isForced) {}
+  private record Asked(long life, long disk, long round) {}
 
   DiskRegistry(Loop loop, Network network, long leadersLife, Attendance attendance) {
     this.loop = loop;
@@ -58,11 +58,7 @@ final class DiskRegistry {
     }
     firstAsked.merge(
         listed.id(),
-        new Asked(
-            request.life(),
-            request.disk(),
-            attendance.round(),
-            Boolean.TRUE.equals(request.forced())),
+        new Asked(request.life(), request.disk(), attendance.round()),
         (first, again) ->
             first.life() == again.life() && first.disk() >= again.disk() ? first : again);
     if (request.life() == leadersLife) {
@@ -100,11 +96,6 @@ final class DiskRegistry {
     }
     checked.clear();
     return changes;
-  }
-
-  /** Whether a member that {@link #decide} has changed is on a folder that was adopted by force. */
-  boolean isForced(Member changed) {
-    return requireNonNull(firstAsked.get(changed.id())).isForced();
   }
 
   /** Whether a disk waits for the answers to a roll. */

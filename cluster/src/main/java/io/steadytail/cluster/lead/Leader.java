@@ -66,9 +66,6 @@ public final class Leader {
   private int movesLeft = -1;
   private boolean retired;
 
-  /** One branch does for all the folders of a restore, and the next restore ends this term. */
-  private boolean hasBranched;
-
   /** Until then some node may hold a map that the log has forgotten, so nothing is changed. */
   private boolean heardEveryone;
 
@@ -178,8 +175,7 @@ public final class Leader {
             attendance.silentMillis(Attendance.DOWN_AFTER),
             movesLeft,
             verdict.brake(),
-            replacement.graceMillis(),
-            map.history());
+            replacement.graceMillis());
     List<Integer> others = nodes.stream().filter(node -> node != self).toList();
     Roll roll = new Roll(map.clusterId(), attendance.call(nodes), others, outlook);
     settlement.onRoll(map, roll.round());
@@ -218,7 +214,7 @@ public final class Leader {
     if (token != null && token != map.header().lastLossToken()) {
       LOG.warn("An operator is accepting a loss");
       MapDelta delta = MapDelta.next(map, List.of(), new TreeMap<>());
-      log.propose(branching(delta.withHeader(map.header().countingLoss(token))));
+      log.propose(delta.withHeader(map.header().countingLoss(token)));
       return;
     }
     String name = naming.decide(map);
@@ -229,7 +225,6 @@ public final class Leader {
       return;
     }
     List<Member> members = disks.decide(map);
-    boolean branches = !hasBranched && members.stream().anyMatch(disks::isForced);
     if (members.isEmpty() && ticks >= 2) {
       members = roster.decide(map, log.seats());
     }
@@ -266,13 +261,7 @@ public final class Leader {
       }
       delta = delta.withHeader(delta.header().withMargin(margin));
       Steps.check(map, delta, settlements.keySet());
-      log.propose(branches ? branching(delta) : delta);
+      log.propose(delta);
     }
-  }
-
-  /** The folders may be old, and a disk that was given up may come back with a later map (R11). */
-  private MapDelta branching(MapDelta delta) {
-    hasBranched = true;
-    return delta.branching(loop.random().nextLong() | 1, loop.wallMillis());
   }
 }

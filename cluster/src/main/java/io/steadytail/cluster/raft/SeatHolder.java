@@ -144,14 +144,7 @@ public final class SeatHolder {
     } else if (timesUnlisted++ == 0) {
       listedAtNanos = loop.nowNanos();
     } else if (timesUnlisted > 5 && loop.nowNanos() - listedAtNanos > RETIRE_AFTER_NANOS) {
-      retire();
-    }
-  }
-
-  /** Gives up a seat whose log is of a history that the node leaves, though its group may recur. */
-  public void retire() {
-    stop();
-    if (store != null) {
+      stop();
       store.retire();
     }
   }

@@ -5,11 +5,9 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.microraft.model.message.RaftMessage;
 import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.cluster.lease.LeaseReport;
-import io.steadytail.core.pace.Debt;
 import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
-import io.steadytail.protocol.map.MapHistory;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Rights;
@@ -45,17 +43,6 @@ public sealed interface Control extends Message {
       case Raise raise when !raise.restores() -> Rights.ADMIN;
       default -> Rights.NODE;
     };
-  }
-
-  /** That of the map which it rests on, if it says. Release 0.5.0 never does. */
-  default @Nullable MapHistory history() {
-    return null;
-  }
-
-  /** Whether it rests on a map that has parted from this one, and so counts for nothing (R11). */
-  default boolean hasPartedFrom(ClusterMap map) {
-    MapHistory theirs = history();
-    return theirs != null && theirs.hasPartedFrom(map.history());
   }
 
   /** Answered by {@link Description}, even before the node is in a cluster. */
@@ -103,38 +90,17 @@ public sealed interface Control extends Message {
    */
   record ClientPorts(String client, List<Integer> ports) {}
 
-  /**
-   * Asks to be let in, or to change address. Answered by {@link Charter} or {@link Refusal}.
-   *
-   * @param history that of the folder's map, if it has one
-   */
-  record Hello(
-      Member self,
-      ClusterName cluster,
-      long token,
-      boolean relayed,
-      @JsonSetter(nulls = Nulls.SET) @Nullable MapHistory history)
-      implements Control {
-    public Hello(Member self, ClusterName cluster, long token, boolean relayed) {
-      this(self, cluster, token, relayed, null);
-    }
-  }
+  /** Asks to be let in, or to change address. Answered by {@link Charter} or {@link Refusal}. */
+  record Hello(Member self, ClusterName cluster, long token, boolean relayed) implements Control {}
 
   /**
    * Asks the leader to list a node with a higher disk number. The map shows whether it did.
    *
    * @param life as in the asker's {@link Life}
-   * @param forced whether the folder was adopted by force; null from release 0.5.0
    */
-  record AskNumber(
-      int node,
-      long disk,
-      long life,
-      boolean relayed,
-      @JsonSetter(nulls = Nulls.SET) @Nullable Boolean forced)
-      implements Control {
+  record AskNumber(int node, long disk, long life, boolean relayed) implements Control {
     public AskNumber forLeader() {
-      return new AskNumber(node, disk, life, true, forced);
+      return new AskNumber(node, disk, life, true);
     }
   }
 
@@ -165,12 +131,8 @@ public sealed interface Control extends Message {
   }
 
   /** Asks a node to answer for itself and to call the nodes below it. */
-  record Roll(UUID clusterId, long round, List<Integer> below, Outlook outlook) implements Control {
-    @Override
-    public @Nullable MapHistory history() {
-      return outlook.history();
-    }
-  }
+  record Roll(UUID clusterId, long round, List<Integer> below, Outlook outlook)
+      implements Control {}
 
   /**
    * Some of those who answered a roll.
@@ -187,11 +149,10 @@ public sealed interface Control extends Message {
    * From a node that no leader calls, in case the map has forgotten it or its address. It follows
    * the position of the sender's map, on the same link. Not answered.
    */
-  record Claim(Member self, @JsonSetter(nulls = Nulls.SET) @Nullable MapHistory history)
-      implements Control {}
+  record Claim(Member self) implements Control {}
 
   /**
-   * From whoever rebuilds the map, or doubts its own. Answered by {@link Recalled}.
+   * From whoever rebuilds the map. Answered by {@link Recalled}.
    *
    * @param digest that of the asker's map
    */
@@ -203,19 +164,10 @@ public sealed interface Control extends Message {
    * @param self with the address and zone that it has now
    * @param map null if it is the asker's
    * @param led whether it has a leader, or should have one any moment
-   * @param leased whether its lease is in force; null from release 0.5.0
    */
   record Recalled(
-      Member self,
-      @JsonSetter(nulls = Nulls.SET) @Nullable ClusterMap map,
-      long token,
-      boolean led,
-      @JsonSetter(nulls = Nulls.SET) @Nullable Boolean leased)
-      implements Control {
-    public boolean hasLease() {
-      return Boolean.TRUE.equals(leased);
-    }
-  }
+      Member self, @JsonSetter(nulls = Nulls.SET) @Nullable ClusterMap map, long token, boolean led)
+      implements Control {}
 
   /** Offers a seat, with the log to start from. */
   record Invite(Seat seat, RaftImage image) implements Control {}
@@ -239,15 +191,12 @@ public sealed interface Control extends Message {
    * @param indexLimit null from release 0.4.0
    * @param drainWaits whether no command claims that it may stop; null from release 0.5.0
    * @param lacksLua whether it can start no process for scripts; null from release 0.4.0
-   * @param unsealed the sum of its shards'; null from release 0.5.0
-   * @param overdue its debts that are past their bounds; null from release 0.5.0
    * @param figures counters for people and benchmarks
    */
   record Report(
       int node,
       String version,
       long mapVersion,
-      @JsonSetter(nulls = Nulls.SET) @Nullable MapHistory history,
       boolean started,
       @JsonSetter(nulls = Nulls.SET) @Nullable Long unnumberedMillis,
       boolean draining,
@@ -267,8 +216,6 @@ public sealed interface Control extends Message {
       VersionState versions,
       @JsonSetter(nulls = Nulls.SET) @Nullable IndexLimit indexLimit,
       @JsonSetter(nulls = Nulls.SET) @Nullable Boolean lacksLua,
-      @JsonSetter(nulls = Nulls.SET) @Nullable Integer unsealed,
-      @JsonSetter(nulls = Nulls.SET) @Nullable List<Debt> overdue,
       JsonNode figures)
       implements Control {}
 

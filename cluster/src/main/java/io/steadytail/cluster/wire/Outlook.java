@@ -2,7 +2,6 @@ package io.steadytail.cluster.wire;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.steadytail.protocol.map.MapHistory;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param movesLeft copies still to be moved, or -1 while they are being planned
  * @param brake why a silent node is not being replaced, or empty
  * @param graceMillis for how much longer none will be, after a wider outage
- * @param history that of the leader's map; null from release 0.5.0
  */
 public record Outlook(
     int leader,
@@ -26,5 +24,4 @@ public record Outlook(
     SortedMap<Integer, Long> silentMillis,
     int movesLeft,
     String brake,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Long graceMillis,
-    @JsonSetter(nulls = Nulls.SET) @Nullable MapHistory history) {}
+    @JsonSetter(nulls = Nulls.SET) @Nullable Long graceMillis) {}

@@ -20,9 +20,6 @@ public interface Pacer {
    */
   void reportDebt(Work work, double urgency);
 
-  /** States what the shard owes of one kind, in place of what it last stated. */
-  default void owe(Debt debt) {}
-
   /** Whether an experiment keeps compaction from running at all. */
   default boolean isCompactionHeld() {
     return false;
@@ -33,11 +30,6 @@ public interface Pacer {
 
   /** Whether to let a write pass its first step. */
   boolean admitWrite();
-
-  /** Whether to refuse a client's value, since writes outrun their upkeep. Deletes don't ask. */
-  default boolean refusesForDebt() {
-    return false;
-  }
 
   /**
    * Says that a bounded queue is too full to take a request. When this returns, the whole node

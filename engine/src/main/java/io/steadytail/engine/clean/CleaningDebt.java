@@ -1,6 +1,5 @@
 package io.steadytail.engine.clean;
 
-import io.steadytail.core.pace.Debt;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.index.Tally;
 import io.steadytail.engine.io.Device;
@@ -17,9 +16,6 @@ import io.steadytail.engine.log.Space;
  */
 public final class CleaningDebt {
   private static final double SLACK_OVER_LIVE = 0.2;
-
-  /** With so much garbage over the usual, the folder is twice its data. */
-  private static final double SLACKS_TO_BOUND = 2;
 
   /** The log grows by whole segments, and a round of cleaning frees nothing while it plans. */
   private static final double FREE_LEAD = 0.5;
@@ -124,8 +120,6 @@ public final class CleaningDebt {
       device.reportFull();
     }
     cleaner.setPressing(lead > 0);
-    long excess = cleaner.excessBytes();
-    device.owe(new Debt(Debt.Kind.CLEANING, excess, 0, excess / (SLACKS_TO_BOUND * slack), 0, 0));
     announced = wasBehind && lead > FREE_LEAD;
   }
 

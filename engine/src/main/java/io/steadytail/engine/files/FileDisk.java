@@ -74,11 +74,6 @@ public final class FileDisk implements Disk, AutoCloseable {
     share = () -> new OpenFiles(4 * files);
   }
 
-  /** From now on, each new thread for commits runs this first. */
-  public void startCommitThreadsWith(Runnable first) {
-    threads.startWritersWith(first);
-  }
-
   @Override
   public int alignmentBytes() {
     return ALIGNMENT_BYTES;

@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -31,18 +30,13 @@ final class IoThreads {
   private final ThreadPoolExecutor reads;
   private final ThreadPoolExecutor writes;
   private final ThreadPoolExecutor background;
-  private volatile Runnable onWriterStart = () -> {};
   private volatile boolean closed;
 
   IoThreads(Loop loop, String name) {
     this.loop = loop;
-    reads = pool(name + "-read-", 8, () -> {});
-    writes = pool(name + "-write-", 1, () -> onWriterStart.run());
-    background = pool(name + "-background-", 4, () -> {});
-  }
-
-  void startWritersWith(Runnable first) {
-    onWriterStart = first;
+    reads = pool(name + "-read-", 8);
+    writes = pool(name + "-write-", 1);
+    background = pool(name + "-background-", 4);
   }
 
   <T> void read(Work work, Call<T> call, Completion<T> done) {
@@ -113,8 +107,7 @@ final class IoThreads {
     }
   }
 
-  private static ThreadPoolExecutor pool(String name, int threads, Runnable onStart) {
-    ThreadFactory named = Thread.ofPlatform().name(name, 0).daemon().factory();
+  private static ThreadPoolExecutor pool(String name, int threads) {
     var pool =
         new ThreadPoolExecutor(
             threads,
@@ -122,12 +115,7 @@ final class IoThreads {
             IDLE_SECONDS,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MAX_QUEUED),
-            work ->
-                named.newThread(
-                    () -> {
-                      onStart.run();
-                      work.run();
-                    }));
+            Thread.ofPlatform().name(name, 0).daemon().factory());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

@@ -264,7 +264,7 @@ public final class Entries {
     return expiry == Item.NEVER || isTombstone(ref) ? Long.MAX_VALUE : expiry;
   }
 
-  public int keyBytes(int ref) {
+  int keyBytes(int ref) {
     return shelves.shapeOf(ref) >>> SHAPE_BITS;
   }
 

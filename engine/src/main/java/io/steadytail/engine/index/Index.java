@@ -160,7 +160,6 @@ public final class Index {
       in.table.insert(tag, ref);
     } else {
       replacedSequence = entries.sequence(ref);
-      in.onReplaced(tag, replacedSequence);
       cacheRef = entries.cacheRef(ref);
       missed = entries.wasMissed(ref);
       count(-1, in, ref);
@@ -188,7 +187,6 @@ public final class Index {
     if (in == null || ref == NONE || entries.sequence(ref) > sequence) {
       return;
     }
-    in.onRemoved(entries.sequence(ref));
     count(-1, in, ref);
     removeAtCursor(in, ref);
     in.order.sweepSome();
@@ -503,7 +501,7 @@ public final class Index {
     return false;
   }
 
-  @Nullable PartitionIndex at(int partition) {
+  private @Nullable PartitionIndex at(int partition) {
     boolean isVeiled =
         !veils.isEmpty()
             && (veils.containsKey(partition) || veils.containsKey(Records.owner(partition)));

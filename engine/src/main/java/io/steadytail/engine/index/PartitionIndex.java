@@ -13,7 +13,6 @@ import java.util.function.IntPredicate;
 /** One partition's entries, reachable by key and by sequence number. */
 final class PartitionIndex {
   private static final int PLACE_BITS_BELOW_TAG = 17;
-  private static final Overtaken[] NO_WATCHERS = {};
 
   final Tally tally = new Tally();
   final int partition;
@@ -30,37 +29,11 @@ final class PartitionIndex {
 
   private final Entries entries;
 
-  /** Nearly always none, which costs a put no cache miss. */
-  private Overtaken[] watchers = NO_WATCHERS;
-
   PartitionIndex(int partition, Pages pages, Entries entries, Block block, int expectedKeys) {
     this.partition = partition;
     this.entries = entries;
     table = new TagTable(pages, expectedKeys);
     order = new SequenceOrder(pages, entries, table, block);
-  }
-
-  void addWatcher(Overtaken watcher) {
-    watchers = Arrays.copyOf(watchers, watchers.length + 1);
-    watchers[watchers.length - 1] = watcher;
-  }
-
-  void removeWatcher(Overtaken watcher) {
-    Overtaken[] left =
-        Arrays.stream(watchers).filter(each -> !each.equals(watcher)).toArray(Overtaken[]::new);
-    watchers = left.length == 0 ? NO_WATCHERS : left;
-  }
-
-  void onReplaced(int tag, long sequence) {
-    for (Overtaken watcher : watchers) {
-      watcher.onReplaced(tag, sequence);
-    }
-  }
-
-  void onRemoved(long sequence) {
-    for (Overtaken watcher : watchers) {
-      watcher.onRemoved(sequence);
-    }
   }
 
   /** A key's entry, or {@link Pages#NONE}. It leaves the table's cursor on that entry. */

@@ -5,7 +5,6 @@ import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Completion;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.core.disk.DiskFile;
-import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.core.pace.Work;
 import java.io.IOException;
@@ -67,27 +66,12 @@ public final class Device {
     return new Pace(Work.COMPACTION, paced(Work.FOREGROUND).gate());
   }
 
-  /**
-   * Steps that writes are about to wait for. Each lets only the requests that have arrived pass.
-   */
-  public Pace hurried() {
-    return new Pace(Work.COMPACTION, (_, step) -> after(0, step));
-  }
-
   public void reportDebt(double urgency) {
     pacer.reportDebt(Work.COMPACTION, urgency);
   }
 
   public void reportDebt(Work work, double urgency) {
     pacer.reportDebt(work, urgency);
-  }
-
-  public void owe(Debt debt) {
-    pacer.owe(debt);
-  }
-
-  public boolean refusesForDebt() {
-    return pacer.refusesForDebt();
   }
 
   public void reportFull() {

@@ -92,19 +92,9 @@ final class BlankFiles {
     noteLack();
   }
 
-  /** Counts files that are on their way to being blank ones, or negated, that no longer are. */
-  void promise(long bytes) {
-    space.promisedBytes += bytes;
-    noteLack();
-  }
-
   /** What is spare beside an image and further runs. Free space counts towards those. */
   Reserve reserve(long furtherBytes) {
     return reserve(space.unplacedBytes(furtherBytes), countBySize::get);
-  }
-
-  boolean holdImage() {
-    return reserve(space.unplacedImageBytes(), countBySize::get).spareFiles() >= 0;
   }
 
   /** Whether another should be made. */
@@ -203,17 +193,12 @@ final class BlankFiles {
             },
             _ -> {
               device.close(blank.file);
-              adopt(blank.name(), false, end);
+              adopt(blank.name(), space.minSegmentBytes(), end);
             }));
   }
 
-  /**
-   * Takes over a file without giving its space away.
-   *
-   * @param sound whether each of its sectors is known to be intact, so that a new label is enough.
-   *     Any other is written out again
-   */
-  void adopt(String name, boolean sound, Runnable then) {
+  /** Takes over a file of any contents without giving its space away, by writing it out again. */
+  void adopt(String name, int minBytes, Runnable then) {
     adopting++;
     Runnable end =
         () -> {
@@ -225,17 +210,13 @@ final class BlankFiles {
         file -> {
           int size = (int) file.sizeBytes() & -Space.wholeBlocks(1);
           var blank = new Blank(fileId, file, size);
-          if (size < space.minSegmentBytes() || file.sizeBytes() > Manifest.MAX_SEGMENT_BYTES) {
+          if (size < minBytes || file.sizeBytes() > Manifest.MAX_SEGMENT_BYTES) {
             delete(blank);
             end.run();
             return;
           }
           prewrite(
               blank,
-              // A label is synced with what follows it.
-              sound ? 2 * Label.SECTORS : size / Sectors.BYTES,
-              // No image can begin until the files that hold it are back.
-              space.isTight() ? device.hurried() : device.pressing(),
               _ -> {
                 add(blank);
                 end.run();
@@ -307,25 +288,22 @@ final class BlankFiles {
         };
     device.open(
         SegmentInfo.name(fileId),
-        file -> {
-          var blank = new Blank(fileId, file, sizeBytes);
-          prewrite(blank, sizeBytes / Sectors.BYTES, device.pressing(), done, denied);
-        },
+        file -> prewrite(new Blank(fileId, file, sizeBytes), done, denied),
         _ -> device.retry(denied));
   }
 
-  private void prewrite(
-      Blank blank, int endSector, Pace pace, Consumer<Blank> done, Runnable gaveUp) {
+  private void prewrite(Blank blank, Consumer<Blank> done, Runnable gaveUp) {
     Consumer<IOException> failed =
         _ -> {
           delete(blank);
           device.retry(gaveUp);
         };
+    Pace pace = device.pressing();
     Runnable syncName = () -> device.disk.syncFolder(device.then(_ -> done.accept(blank), failed));
     Runnable fill =
         () ->
             new SectorFile(device, blank.file, 0)
-                .fill(Label.SECTORS, endSector, pace, syncName, failed);
+                .fill(Label.SECTORS, blank.sizeBytes / Sectors.BYTES, pace, syncName, failed);
     catalog.label().forFile(blank.fileId).write(device, blank.file, pace, fill, failed);
   }
 
@@ -382,7 +360,7 @@ final class BlankFiles {
   }
 
   private void noteLack() {
-    int spare = reserve(space.unpromisedBytes(), countBySize::get).spareFiles();
+    int spare = reserve(space.imageFileBytes(), countBySize::get).spareFiles();
     space.lackingBytes = (long) Math.max(0, space.workingFiles() - spare) * space.leastBytes();
   }
 

@@ -41,14 +41,8 @@ public final class SegmentSupply {
   /** So many segments show how large any is, since a store with more has them all alike. */
   private static final int SAMPLE = 512;
 
-  /** The spare files that the log and a flush need at any moment, beside the one for cleaning. */
-  private static final int FILES_IN_TURN = 2;
-
-  /** A file that an opening found, and that the manifest doesn't list. */
-  public record Leftover(String name, long sizeBytes) {}
-
   private final ArrayDeque<Segment> spares = new ArrayDeque<>();
-  private final ArrayDeque<Leftover> leftovers = new ArrayDeque<>();
+  private final ArrayDeque<String> leftovers = new ArrayDeque<>();
   private final Device device;
   private final Catalog catalog;
   private final Segments segments;
@@ -166,14 +160,7 @@ public final class SegmentSupply {
 
   /** Whether an image would fit. */
   public boolean holdsImage() {
-    return !space.isTight() || blanks.holdImage();
-  }
-
-  /** What deletes may yet use up in files before they have to wait for an image. */
-  public long roomForDeletes() {
-    return space.isTight()
-        ? blanks.reserve(0).spareBytes() - (long) FILES_IN_TURN * space.segmentBytes()
-        : Long.MAX_VALUE;
+    return !space.isTight() || blanks.reserve(0).spareFiles() >= 0;
   }
 
   /** Counts a run whose writing begins (1) or ends (-1). The log waits for what it will free. */
@@ -182,14 +169,8 @@ public final class SegmentSupply {
   }
 
   /** Counts an image that begins (1), or that has released the runs that it replaces (-1). */
-  public void countImage(int sign, long expectedBytes) {
+  public void countImage(int sign) {
     imagesUnderWay += sign;
-    space.begunImageBytes += sign * expectedBytes;
-  }
-
-  /** Counts the files that an image has taken, for which no others need be set aside. */
-  public void countImageFiles(long bytes) {
-    blanks.promise(bytes);
   }
 
   /** Recycles the segments that nothing needs. */
@@ -230,19 +211,12 @@ public final class SegmentSupply {
     }
   }
 
-  /** Deletes a run, unless the disk is so full that its space might never be had again. */
-  public void release(Manifest.Run run, boolean sound) {
+  /** Deletes a file, unless the disk is so full that its space might never be had again. */
+  public void release(String name) {
     if (space.isTight()) {
-      blanks.promise(run.sizeBytes());
-      blanks.adopt(
-          run.name(),
-          sound,
-          () -> {
-            blanks.promise(-run.sizeBytes());
-            replenish();
-          });
+      blanks.adopt(name, space.minSegmentBytes(), this::replenish);
     } else {
-      device.delete(run.name());
+      device.delete(name);
     }
   }
 
@@ -250,41 +224,38 @@ public final class SegmentSupply {
    * Takes over the unlisted files that an opening found. They were the reserve, and another shard
    * or program could take their space if they were deleted and made anew.
    */
-  public void start(List<Leftover> files) {
+  public void start(List<String> names) {
     started = true;
-    leftovers.addAll(files);
-    files.forEach(file -> blanks.promise(file.sizeBytes));
+    leftovers.addAll(names);
     adoptLeftovers();
   }
 
   /** Makes blank ones of such files before the start, for an image that an opening must write. */
-  public void adoptAll(List<Leftover> files, Runnable done) {
-    if (files.isEmpty()) {
+  public void adoptAll(List<String> names, Runnable done) {
+    if (names.isEmpty()) {
       done.run();
     } else {
-      List<Leftover> rest = List.copyOf(files.subList(1, files.size()));
-      blanks.adopt(files.getFirst().name, false, () -> adoptAll(rest, done));
+      List<String> rest = List.copyOf(names.subList(1, names.size()));
+      blanks.adopt(names.getFirst(), space.minSegmentBytes(), () -> adoptAll(rest, done));
     }
   }
 
-  /** One at a time, since the first writes after a start need the disk, and the first file. */
+  /** One at a time while there is room, since the first writes after a start need the disk. */
   private void adoptLeftovers() {
     if (space.isNearlyFull() || blanks.areTooFew()) {
-      Leftover file = leftovers.poll();
-      if (file != null) {
-        blanks.adopt(file.name, false, () -> afterLeftover(file));
+      while (leftovers.size() > 1 && space.isNearlyFull()) {
+        blanks.adopt(leftovers.remove(), space.minSegmentBytes(), this::replenish);
+      }
+      if (!leftovers.isEmpty()) {
+        blanks.adopt(leftovers.remove(), space.minSegmentBytes(), this::afterLeftover);
       }
     } else {
-      for (Leftover file : leftovers) {
-        blanks.promise(-file.sizeBytes);
-        device.delete(file.name);
-      }
+      leftovers.forEach(device::delete);
       leftovers.clear();
     }
   }
 
-  private void afterLeftover(Leftover file) {
-    blanks.promise(-file.sizeBytes);
+  private void afterLeftover() {
     adoptLeftovers();
     replenish();
   }

@@ -40,12 +40,6 @@ public final class Space {
   /** What they lack for an image and {@link #workingFiles}. */
   long lackingBytes;
 
-  /** What the images that are under way expected to take, which no purge lessens. */
-  long begunImageBytes;
-
-  /** Files that will take an image though they are not blank: its own, and those being adopted. */
-  long promisedBytes;
-
   public Space(Device device, EngineSettings settings, Tally live, LongSupplier stateBytes) {
     this.stateBytes = stateBytes;
     this.device = device;
@@ -79,27 +73,12 @@ public final class Space {
 
   /** What is held for runs: an image, and the flushes that come before the next one. */
   long heldRunBytes() {
-    return imageFileBytes() + flushRoomBytes();
+    return imageFileBytes() + Math.min(imageBytes() / 2, settings.maxTailBytes());
   }
 
-  /** It grows with the image, so that a delete's share of the next image does not. */
-  public long flushRoomBytes() {
-    return Math.clamp(settings.maxTailBytes(), imageBytes() / 4, imageBytes() / 2);
-  }
-
-  /** The part of an image and of further runs for which there is no free space or promised file. */
+  /** The part of an image and of further runs for which there is no free space. */
   long unplacedBytes(long furtherBytes) {
-    return unpromisedBytes() + furtherBytes - freeBytes;
-  }
-
-  /** The part of an image that no promised file will take. */
-  long unpromisedBytes() {
-    return Math.max(0, Math.max(imageFileBytes(), begunImageBytes) - promisedBytes);
-  }
-
-  /** The same for an image that begins now, which can't wait for a promised file. */
-  long unplacedImageBytes() {
-    return imageFileBytes() - freeBytes;
+    return imageFileBytes() + furtherBytes - freeBytes;
   }
 
   /** Smaller files would make too many runs, and larger ones hold too much of the disk. */
@@ -124,7 +103,7 @@ public final class Space {
 
   /** What is left is kept for tombstones, states, cleaning and merging. */
   public boolean isFull() {
-    return freeBytes + blankBytes + promisedBytes < reserveBytes()
+    return freeBytes + blankBytes < reserveBytes()
         || (lackingBytes > 0 && !hasRoomFor(lackingBytes));
   }
 
@@ -170,7 +149,7 @@ public final class Space {
    * that what they were admitted for, and copies of it, find room.
    */
   public boolean letsImageGrow(long bytes, boolean forClient) {
-    long allowance = Math.max(leastBytes() / 2, flushRoomBytes() / 4);
+    long allowance = Math.max(leastBytes() / 2, (heldRunBytes() - imageFileBytes()) / 4);
     long grown = Math.max(0, imageBytes() - imageBytesWhenFull);
     return grown + bytes < (forClient ? allowance / 2 : allowance);
   }

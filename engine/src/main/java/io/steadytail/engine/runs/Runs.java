@@ -1,6 +1,5 @@
 package io.steadytail.engine.runs;
 
-import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.format.Catalog;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -97,9 +95,6 @@ public final class Runs {
     boolean standsAlone = count >= 2 && before < catalog.runs.getLast().sequence();
     newest = standsAlone ? new Interval(before, edits) : null;
     flushedStates = memtable.copyOfStates();
-    long first = count == 0 ? 0 : catalog.runs.getFirst().sequence();
-    imageRuns =
-        (int) Math.max(1, catalog.runs.stream().takeWhile(run -> run.sequence() == first).count());
   }
 
   public void replayed(long bytes) {
@@ -187,7 +182,7 @@ public final class Runs {
     flush(
         () -> new RunContents(index, interval.edits, interval.afterSequence, sequence),
         last == null ? List.of() : List.of(catalog.runs.getLast()),
-        null,
+        0,
         runs -> newest = runs.size() == 1 ? interval : null,
         done);
   }
@@ -198,22 +193,18 @@ public final class Runs {
     newest = null;
     var states = memtable.copyOfStates();
     long sequence = memtable.sequence();
-    var image = new Image(device, supply, space);
     flush(
         () -> RunContents.image(index, states, sequence),
         List.copyOf(catalog.runs),
-        image,
+        space.imageFileBytes(),
         runs -> imageRuns = runs.size(),
-        () -> {
-          image.end();
-          done.run();
-        });
+        countingImage(done));
   }
 
   private void flush(
       Supplier<RunContents> contents,
       List<Run> replaced,
-      @Nullable Image image,
+      long expectedBytes,
       Consumer<List<Run>> listed,
       Runnable done) {
     flushing = true;
@@ -223,8 +214,8 @@ public final class Runs {
     var states = memtable.copyOfStates();
     write(
         contents,
-        new Pace(Work.COMPACTION, this::stepOfFlush),
-        image,
+        device.pressing(),
+        expectedBytes,
         runs -> {
           device.counters.flushedBytes += sizeOf(runs);
           catalog.runs.removeAll(replaced);
@@ -243,34 +234,16 @@ public final class Runs {
         });
   }
 
-  /** On a tight disk, the log gets its files back only by a flush. */
-  private void stepOfFlush(Cost cost, Runnable step) {
-    (supply.roomForDeletes() <= 0 ? device.hurried() : device.pressing()).step(cost, step);
-  }
-
   public void mergeIfDue() {
-    boolean due =
-        hasDamaged()
-            || (catalog.runs.size() > imageRuns && mergePressure() >= 1)
-            || flushesHoldHalfTheRoom();
+    boolean due = hasDamaged() || (catalog.runs.size() > imageRuns && mergePressure() >= 1);
     // On a tight disk, a flush that is under way may yet take the files that were counted on.
     boolean fits = !(flushing && space.isTight()) && due && supply.holdsImage();
     if (merging || replacing || !fits || catalog.runs.isEmpty()) {
       return;
     }
     merging = true;
-    replaceAll(Image::pace, () -> merging = false);
-  }
-
-  /** Deletes need the other half while the merge lasts. The last run may be nearly empty. */
-  private boolean flushesHoldHalfTheRoom() {
-    long fileBytes = space.segmentBytes();
-    return catalog.runs.size() > imageRuns + 1
-        && catalog.runs.stream()
-                .skip(imageRuns)
-                .mapToLong(run -> Math.max(run.sizeBytes(), fileBytes))
-                .sum()
-            >= supply.roomForDeletes();
+    replaceAll(
+        space.isFull() ? device.pressing() : device.paced(Work.COMPACTION), () -> merging = false);
   }
 
   /** Makes what recovery could read the whole of the store, so that no later one reads more. */
@@ -278,8 +251,7 @@ public final class Runs {
     catalog.checkpoint = log.checkpoint(memtable.sequence());
     loaded();
     flushedLogBytes = 0;
-    damaged.addAll(catalog.runs);
-    replaceAll(_ -> Pace.atOnce(Work.FOREGROUND), done);
+    replaceAll(Pace.atOnce(Work.FOREGROUND), done);
   }
 
   /** How many runs in a row could not be written. Each is tried until it is. */
@@ -287,16 +259,16 @@ public final class Runs {
     return failedWrites;
   }
 
-  private void replaceAll(Function<Image, Pace> pace, Runnable done) {
+  private void replaceAll(Pace pace, Runnable done) {
     List<Run> replaced = List.copyOf(catalog.runs);
-    var image = new Image(device, supply, space);
+    Runnable end = countingImage(done);
     newest = null;
     Map<Integer, byte[]> states = flushedStates;
     long sequence = catalog.checkpoint.sequence();
     write(
         () -> RunContents.image(index, states, sequence),
-        pace.apply(image),
-        image,
+        pace,
+        space.imageFileBytes(),
         runs -> {
           device.counters.mergedBytes += sizeOf(runs);
           catalog.runs.subList(0, replaced.size()).clear();
@@ -305,30 +277,38 @@ public final class Runs {
           catalog.save(
               () -> {
                 replaced.forEach(this::release);
-                image.end();
-                done.run();
+                end.run();
               });
         });
   }
 
+  private Runnable countingImage(Runnable done) {
+    supply.countImage(1);
+    return () -> {
+      supply.countImage(-1);
+      done.run();
+    };
+  }
+
   /** The saved manifest must no longer list it. */
   private void release(Run run) {
-    supply.release(run, !damaged.remove(run));
+    damaged.remove(run);
+    supply.release(run.name());
   }
 
   /**
    * Tries until it succeeds. A run shows removals early, so it counts only once they are durable.
    *
-   * @param image null for a flush of changes
+   * @param expectedBytes chooses among the blank files
    */
   private void write(
-      Supplier<RunContents> contents, Pace pace, @Nullable Image image, Consumer<List<Run>> done) {
+      Supplier<RunContents> contents, Pace pace, long expectedBytes, Consumer<List<Run>> done) {
     supply.countRun(1);
     var written = new ArrayList<Run>();
     writeRest(
         contents.get(),
         pace,
-        image,
+        expectedBytes,
         written,
         whole -> {
           supply.countRun(-1);
@@ -337,10 +317,8 @@ public final class Runs {
             log.whenRemovalsDurable(() -> done.accept(written));
           } else {
             written.forEach(this::release);
-            if (image != null) {
-              image.gaveBack();
-            }
-            device.after(settings.tickNanos() / 2, () -> write(contents, pace, image, done));
+            device.after(
+                settings.tickNanos() / 2, () -> write(contents, pace, expectedBytes, done));
           }
         });
   }
@@ -348,7 +326,7 @@ public final class Runs {
   private void writeRest(
       RunContents contents,
       Pace pace,
-      @Nullable Image image,
+      long expectedBytes,
       List<Run> written,
       Consumer<Boolean> done) {
     int blockSectors = Math.max(4096, settings.sliceBytes() / 2) / Sectors.BYTES;
@@ -362,24 +340,16 @@ public final class Runs {
             run -> {
               if (run != null) {
                 written.add(run);
-                if (image != null) {
-                  image.wrote(run);
-                }
               }
               if (run == null || contents.isDone()) {
                 done.accept(run != null);
               } else {
-                writeRest(contents, pace, image, written, done);
+                writeRest(contents, pace, expectedBytes - run.sizeBytes(), written, done);
               }
             });
     supply.lendIfTight(
         writer.fileName(),
-        image == null ? 0 : Math.max(0, image.expectedBytes - sizeOf(written)),
-        lentBytes -> {
-          if (image != null) {
-            image.borrowed(lentBytes);
-          }
-          writer.start(lentBytes == 0 ? MAX_FILE_BYTES : lentBytes);
-        });
+        Math.max(0, expectedBytes),
+        lentBytes -> writer.start(lentBytes == 0 ? MAX_FILE_BYTES : lentBytes));
   }
 }

@@ -88,16 +88,12 @@ public record Content(
         : new Content(pages.packed(), valueBytes, expiresAtMillis, type, pages);
   }
 
-  /**
-   * An array that has yet to be paged must not be held to an array's limits, however few its rows.
-   *
-   * @param addedBytes of the commands that are about to run, if they are known
-   */
-  public Content inPagesIfLarge(Paging paging, long addedBytes) {
+  /** A large array that has yet to be paged must not be held to an array's limits. */
+  public Content inPagesIfWorth(Paging paging) {
     return pages == null
             && value != null
-            && type != ValueType.STRING
-            && valueBytes + addedBytes > Limits.MAX_CHANGED_VALUE_BYTES / 4
+            && valueBytes > Limits.MAX_CHANGED_VALUE_BYTES / 4
+            && paging.isWorthPages(type, value)
         ? new Content(value, valueBytes, expiresAtMillis, type, paging.pagesOf(type, value))
         : this;
   }

@@ -33,10 +33,7 @@ public record Paging(int pageBytes, int pagesInAStep) {
   private static final int FEWEST_PAGES = 4;
 
   /** Each needs two pages that the change itself may not. */
-  private static final int USUAL_MERGES = 4;
-
-  /** After large removals. That keeps up with changes that each remove a thousand rows. */
-  private static final int MOST_MERGES = 2048;
+  private static final int MOST_MERGES_AT_ONCE = 4;
 
   /** Past this, making the order anew costs no more than following the change. */
   public static final int MOST_NOTE_BYTES = 256 << 10;
@@ -97,10 +94,7 @@ public record Paging(int pageBytes, int pagesInAStep) {
     if (length <= pageBytes) {
       numbers.set(0, Math.min(pageCount, 2 * FEWEST_PAGES));
     }
-    int spare = pageCount - mostPagesFor(length);
-    int readable = (MOST_PAGES_READ - numbers.cardinality()) / 2;
-    int merges = Math.clamp(Math.min(spare / 2, readable), USUAL_MERGES, MOST_MERGES);
-    int least = pageCount - Math.min(merges, spare);
+    int least = Math.max(pageCount - MOST_MERGES_AT_ONCE, mostPagesFor(length));
     for (int last = pageCount - 1; last >= least; last--) {
       numbers.set(last);
       numbers.set(Page.parentOf(last));

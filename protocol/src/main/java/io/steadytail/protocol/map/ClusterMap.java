@@ -53,29 +53,6 @@ public record ClusterMap(
     return header.clusterVersion();
   }
 
-  public MapHistory history() {
-    return header.historyAt(version);
-  }
-
-  public boolean isOnBranchOf(ClusterMap other) {
-    return history().last().equals(other.history().last());
-  }
-
-  /** Whether the two are from histories that no version can order. */
-  public boolean hasPartedFrom(ClusterMap other) {
-    return history().hasPartedFrom(other.history());
-  }
-
-  /** Whether it is a later map of the same cluster and history. */
-  public boolean supersedes(ClusterMap other) {
-    return clusterId.equals(other.clusterId) && history().supersedes(other.history());
-  }
-
-  /** Whether a change from the other map to this one would remove no node. */
-  public boolean keepsAllOf(ClusterMap other) {
-    return other.present().stream().allMatch(m -> member(m.id()) != null && !isRemoved(m.id()));
-  }
-
   public int partitionOf(byte[] key) {
     return Slots.of(key) * placements.size() / Slots.COUNT;
   }

@@ -61,23 +61,13 @@ public record MapDelta(
     return new MapDelta(clusterId, from, to, members, placements, newHeader);
   }
 
-  /** The same step, as the first of a new branch. */
-  public MapDelta branching(long name, long wallMillis) {
-    return withHeader(header.withBranches(header.historyAt(from).branching(name, wallMillis)));
-  }
-
-  /** That of the map that results. */
-  public MapHistory history() {
-    return header.historyAt(to);
-  }
-
-  /** Whether it turns this map into a newer one of the same history. */
+  /** Whether it turns this map into a newer one. */
   public boolean advances(@Nullable ClusterMap map) {
     if (map == null) {
       return from == NOTHING && to != NOTHING;
     }
     return clusterId.equals(map.clusterId())
-        && history().supersedes(map.history())
+        && to > map.version()
         && (from == NOTHING || from == map.version())
         && placements.tailMap(map.placements().size()).isEmpty();
   }

@@ -116,10 +116,11 @@ public final class MapFollower implements MapSource, Receiver {
     if (!(message instanceof MapDelta delta) || !old.clusterId().equals(delta.clusterId())) {
       return;
     }
-    boolean goesBack = isForgotten() && delta.advances(null) && mayGoBackTo(delta.applyTo(null));
-    if (!goesBack && delta.history().hasPartedFrom(old.history())) {
-      return;
-    }
+    // A lower lineage is of nodes that were given up, however long the others are silent (R13).
+    boolean goesBack =
+        isForgotten()
+            && delta.advances(null)
+            && Generation.lineageOf(delta.to()) >= Generation.lineageOf(version());
     if ((delta.to() >= version() || goesBack) && candidates.remove(link)) {
       adopt(link);
       searchAtTick = Long.MAX_VALUE;
@@ -133,13 +134,6 @@ public final class MapFollower implements MapSource, Receiver {
     } else if (delta.to() > version()) {
       link.send(follow());
     }
-  }
-
-  /** Not to a map of nodes that were given up, however long the others are silent (R11, R13). */
-  private boolean mayGoBackTo(ClusterMap other) {
-    return other.hasPartedFrom(known())
-        ? other.history().seemsLaterThan(known().history()) || other.keepsAllOf(known())
-        : Generation.lineageOf(other.version()) >= Generation.lineageOf(version());
   }
 
   private void adopt(Link link) {

@@ -1,9 +1,7 @@
 package io.steadytail.protocol.map;
 
-import io.steadytail.protocol.map.MapHistory.Branch;
 import io.steadytail.protocol.proto.MapProto;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * What a map says of the cluster as a whole. It wraps its Protobuf message, so that the fields of a
@@ -38,27 +36,6 @@ public record MapHeader(MapProto.MapHeader fields) {
   public MapHeader countingLoss(long token) {
     return new MapHeader(
         fields.toBuilder().setLosses(losses() + 1).setLastLossToken(token).build());
-  }
-
-  /** That of a map with this header and that version. */
-  MapHistory historyAt(long version) {
-    return new MapHistory(
-        version,
-        fields.getBranchesList().stream()
-            .map(b -> new Branch(b.getName(), b.getParent(), b.getFrom(), b.getWallMillis()))
-            .toList());
-  }
-
-  MapHeader withBranches(List<Branch> branches) {
-    var next = fields.toBuilder().clearBranches();
-    for (Branch branch : branches) {
-      next.addBranchesBuilder()
-          .setName(branch.name())
-          .setParent(branch.parent())
-          .setFrom(branch.from())
-          .setWallMillis(branch.wallMillis());
-    }
-    return new MapHeader(next.build());
   }
 
   public MapHeader withName(String name) {

@@ -173,7 +173,6 @@ public final class SeedPoll {
 
   private boolean isBeyondDoubt(ClusterMap map) {
     return !verdict.awaitsEverySeed(map)
-        && seeds.stream().noneMatch(seed -> seed.map != null && seed.map.hasPartedFrom(map))
         && support(map) == seeds.size()
         && 2 * seeds.stream().filter(seed -> seed.isIn(map.clusterId())).count() > seeds.size();
   }
@@ -201,19 +200,13 @@ public final class SeedPoll {
     return maps.stream()
         .map(ClusterMap::clusterId)
         .distinct()
-        .map(id -> newestOf(maps.stream().filter(map -> map.clusterId().equals(id)).toList()))
+        .flatMap(
+            id ->
+                maps.stream()
+                    .filter(map -> map.clusterId().equals(id))
+                    .max(Comparator.comparingLong(ClusterMap::version))
+                    .stream())
         .toList();
-  }
-
-  /** Of histories that have parted, that which most seeds share, or else the later (R11). */
-  private static ClusterMap newestOf(List<ClusterMap> maps) {
-    return maps.stream()
-        .filter(map -> maps.stream().noneMatch(other -> other.supersedes(map)))
-        .max(
-            Comparator.comparingLong(
-                    (ClusterMap map) -> -maps.stream().filter(map::hasPartedFrom).count())
-                .thenComparingLong(map -> map.history().last().wallMillis()))
-        .orElseThrow();
   }
 
   private String doubt(int clusters) {

@@ -33,28 +33,17 @@ final class Backlog {
     this.loop = loop;
   }
 
-  /** Runs one of the two tasks, maybe at once. A patient message is refused only at once. */
+  /** Runs one of the two tasks, maybe at once. */
   void add(Publication message, long cost, Runnable pass, Runnable refuse) {
     if (spent < SLICE_COST) {
       spend(cost);
       pass.run();
-    } else if (!hasRoomFor(message)) {
+    } else if (bytes + bytesOf(message) > (message.getPatient() ? 2 * MAX_BYTES : MAX_BYTES)) {
       refuse.run();
     } else {
       bytes += bytesOf(message);
       waiting.add(new Entry(message, cost, loop.nowNanos(), pass, refuse));
     }
-  }
-
-  /** A patient message's size is not counted, or small ones could keep a large one out for ever. */
-  private boolean hasRoomFor(Publication message) {
-    return message.getPatient() ? bytes < 2 * MAX_BYTES : bytes + bytesOf(message) <= MAX_BYTES;
-  }
-
-  /** Runs neither task of the messages that wait. */
-  void clear() {
-    waiting.clear();
-    bytes = 0;
   }
 
   private void spend(long cost) {

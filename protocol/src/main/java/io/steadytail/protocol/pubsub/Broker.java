@@ -12,9 +12,7 @@ import io.steadytail.protocol.proto.PubSubProto.Greeting;
 import io.steadytail.protocol.proto.PubSubProto.Interest;
 import io.steadytail.protocol.proto.PubSubProto.Publication;
 import io.steadytail.protocol.proto.PubSubProto.Result;
-import io.steadytail.protocol.proto.PubSubProto.Return;
 import io.steadytail.protocol.proto.PubSubProto.Search;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -22,11 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's part in publish and subscribe. It passes each message to the processes that have told it
@@ -62,8 +58,6 @@ public final class Broker implements Receiver {
   private boolean ticking;
   private long tickedNanos;
   private long settledNanos;
-  private boolean isLeaving;
-  private @Nullable Runnable onLeft;
 
   /** The process at the other end of a link. */
   private static final class Audience {
@@ -74,10 +68,7 @@ public final class Broker implements Receiver {
     final Set<Topic> overrun = new LinkedHashSet<>();
 
     /** Answers that found the link full. A full link reads no requests, so they are few. */
-    final ArrayDeque<Envelope> unsent = new ArrayDeque<>(0);
-
-    /** The return that it has yet to confirm. */
-    @Nullable Return returned;
+    final List<Envelope> unsent = new ArrayList<>(0);
 
     int silentTicks;
 
@@ -102,36 +93,9 @@ public final class Broker implements Receiver {
     backlog = new Backlog(loop);
   }
 
-  /**
-   * Passes on no more messages, and gives back those that it has not. {@code done} runs once every
-   * process has had all that it was sent, which a paused one can put off for ever.
-   */
-  public void leave(Runnable done) {
-    isLeaving = true;
-    onLeft = done;
-    backlog.clear();
-    audiences.values().forEach(each -> giveBack(each, Return.newBuilder().setLeaving(true)));
-    noticeIfLeft();
-  }
-
-  private void noticeIfLeft() {
-    Runnable done = onLeft;
-    if (done != null && audiences.values().stream().allMatch(each -> each.returned == null)) {
-      onLeft = null;
-      done.run();
-    }
-  }
-
-  private static void giveBack(Audience to, Return.Builder returned) {
-    to.returned = returned.build();
-    send(to, Body.newBuilder().setReturned(returned));
-  }
-
   @Override
   public void onUp(Link link) {
-    if (isLeaving) {
-      return; // A link that is never greeted is never used.
-    } else if (!ticking) {
+    if (!ticking) {
       ticking = true;
       unsettle();
       loop.schedule(TICK_NANOS, this::tick);
@@ -152,7 +116,6 @@ public final class Broker implements Receiver {
     Audience gone = audiences.remove(link);
     if (gone != null) {
       List.copyOf(gone.topics).forEach(topic -> forget(gone, topic));
-      noticeIfLeft();
     }
   }
 
@@ -163,30 +126,15 @@ public final class Broker implements Receiver {
       return;
     }
     from.silentTicks = 0;
-    if (request.hasReturned()) {
-      if (Objects.equals(request.getReturned(), from.returned)) {
-        from.returned = null;
-        noticeIfLeft();
-      }
-    } else if (isLeaving || (request.hasPublish() && from.returned != null)) {
-      return; // The return covers it.
-    } else if (request.hasPublish()) {
+    if (request.hasPublish()) {
       Publication publication = request.getPublish();
       backlog.add(
           publication,
           subscribers.costOfHearing(publication.getChannel().getText().size()),
           () -> serve(from, request),
-          () -> turnAway(from, request));
+          () -> answer(from, request, Result.newBuilder().setRefusal(TOO_BUSY)));
     } else {
       serve(from, request);
-    }
-  }
-
-  private static void turnAway(Audience from, Body request) {
-    if (request.getPublish().getPatient()) {
-      giveBack(from, Return.newBuilder().setFirstId(request.getId()));
-    } else {
-      answer(from, request, Result.newBuilder().setRefusal(TOO_BUSY));
     }
   }
 
@@ -249,15 +197,12 @@ public final class Broker implements Receiver {
 
   /**
    * A process that hears of an overrun cuts off those subscribers, as Redis does when it can't keep
-   * a message. Overruns go first, so that an answer vouches for all messages before it. A return
-   * that overtook an answer would have that message sent twice.
+   * a message. Overruns go first, so that an answer vouches for all messages before it.
    */
   private static void sendWhatIsOwed(Audience to) {
     to.overrun.removeIf(
         topic -> to.link.send(new Envelope(Body.newBuilder().setOverrun(topic.toWire()).build())));
-    while (to.overrun.isEmpty() && !to.unsent.isEmpty() && to.link.send(to.unsent.element())) {
-      to.unsent.remove();
-    }
+    to.unsent.removeIf(to.link::send);
   }
 
   private void note(Audience from, Interest interest, Result.Builder result) {

@@ -9,12 +9,10 @@ import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
-import io.steadytail.protocol.change.Queries;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,20 +85,18 @@ public final class ChangeCall extends Call {
     read.commands = atoms.size();
     read.showsExpiry = true;
     read.works = read.withValues;
-    read.query = Queries.of(commands);
+    read.query = Commands.areQuery(commands) ? commands : List.of();
     return read;
   }
 
   private static List<Answer> look(List<Command> commands, @Nullable Found found) {
     if (found == null) {
       return Commands.apply(commands, Content.ABSENT, 0).answers();
+    } else if (found.type() == ValueType.REPLY) {
+      return Commands.lookAt(commands, found.content());
     }
     long nowMillis = found.ttlMillis() < 0 ? 0 : found.expiresAtMillis() - found.ttlMillis();
-    BiFunction<List<Command>, Content, List<Answer>> run =
-        (some, content) -> Commands.apply(some, content, nowMillis).answers();
-    return found.type() == ValueType.REPLY
-        ? Queries.answers(commands, found.content(), run)
-        : run.apply(commands, found.content());
+    return Commands.apply(commands, found.content(), nowMillis).answers();
   }
 
   @Override

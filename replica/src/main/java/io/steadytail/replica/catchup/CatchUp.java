@@ -10,7 +10,6 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.catchup.Decision.Wait;
 import io.steadytail.replica.catchup.Progress.Copied;
 import io.steadytail.replica.catchup.Progress.Copying;
-import io.steadytail.replica.catchup.Progress.CopyingAhead;
 import io.steadytail.replica.catchup.Progress.Fetching;
 import io.steadytail.replica.catchup.Progress.Listing;
 import io.steadytail.replica.catchup.Progress.ListingAhead;
@@ -37,15 +36,12 @@ import java.util.function.Predicate;
 /**
  * Brings a replica from a start to whole (R4): it fences, lists the versions that it lacks, votes
  * on all other keys, and fetches the values. A known-bad disk skips the listing and votes last. One
- * that was sealed out lists or copies before it opens its term, since that slows the others' reads.
+ * that was sealed out lists before it opens its term, since that slows the others' reads.
  *
  * <p>A newcomer first copies in bulk without fencing, and catches up once the map swaps it in (R6).
  * {@link Progress} has the steps, and {@link Recovery} chooses and judges the sources.
  */
 public final class CatchUp {
-  /** Nothing is purged until its term opens. */
-  private static final int MOST_ERAS_COPIED_AHEAD = 3;
-
   private final Partition partition;
   private final PartitionState state;
   private final ShardContext shard;
@@ -158,7 +154,6 @@ public final class CatchUp {
           case Unfenced(Wait cause) -> cause;
           case ListingAhead(Plan plan) ->
               new Wait(Stage.LISTING_VERSIONS, round.remaining(plan.sources()));
-          case CopyingAhead(Plan plan, _) -> new Wait(Stage.FETCHING_VALUES, plan.sources());
           case UnderFence step when isStalled() ->
               Wait.forPeers(
                   course(step.plan()).needed().stream()
@@ -239,7 +234,7 @@ public final class CatchUp {
     awaitsConvoy =
         partition.isNewcomer()
             ? next instanceof Copying
-            : state.isBad() && (next instanceof Fetching || next instanceof CopyingAhead);
+            : next instanceof Fetching && state.isBad();
     partition.noteProgress(next.knowsEveryVersion(), next instanceof Whole);
     round.clear();
     salvage.clear();
@@ -249,9 +244,6 @@ public final class CatchUp {
   }
 
   private void advance() {
-    if (progress instanceof CopyingAhead step && !partition.isClosed() && !mayStayAhead(step)) {
-      openTerm(step.plan());
-    }
     if (busy || partition.isClosed() || state.isSetAside() || shard.now() - notBeforeNanos < 0) {
       return;
     }
@@ -261,8 +253,6 @@ public final class CatchUp {
       case Unfenced _ when awaitsRelief -> inTurn(shard.catchUpTurns(), this::relieve);
       case Unfenced _ -> inTurn(shard.fencingTurns(), this::fence);
       case ListingAhead(Plan plan) -> inListingTurn(over -> listAhead(plan, over));
-      case CopyingAhead step when awaitsConvoy -> copyAhead(step.plan());
-      case CopyingAhead _ -> inTurn(shard.catchUpTurns(), this::pullTheRest);
       case Sifting step -> inListingTurn(over -> sift(step.plan(), over));
       case Listing step -> inListingTurn(over -> pull(step, over));
       case Fetching step when awaitsConvoy -> joinConvoy(course(step.plan()).needed(), Work.REPAIR);
@@ -339,11 +329,7 @@ public final class CatchUp {
                 awaitsRelief = outcome instanceof Fencing.TooFull;
                 switch (outcome) {
                   case Fencing.TooFull _ -> enter(unfenced());
-                  case Fencing.Reserved(Plan plan) ->
-                      enter(
-                          state.isBad()
-                              ? new CopyingAhead(plan, shard.now())
-                              : new ListingAhead(plan));
+                  case Fencing.Reserved(Plan plan) -> enter(new ListingAhead(plan));
                   case Fencing.Fenced(Plan plan) -> onFenced(plan);
                   case Fencing.Waiting(Wait cause) -> {
                     enter(new Unfenced(cause));
@@ -378,52 +364,9 @@ public final class CatchUp {
         });
   }
 
-  /** Only a convoy goes ahead, since its pages carry nothing that needs the fence. */
-  private void copyAhead(Plan plan) {
-    if (state.eras().missedPurge()) {
-      // It holds nothing, so there is nothing to sift.
-      state.markDamaged();
-      state.purges().markSifted();
-      partition.save();
-    }
-    joinConvoy(plan.sources(), Work.REPAIR);
-  }
-
-  /** Whether the pair still serves without it, and nothing else needs its fence yet. */
-  private boolean mayStayAhead(CopyingAhead step) {
-    long mostNanos = MOST_ERAS_COPIED_AHEAD * shard.settings().eraInterval().toNanos();
-    if (shard.now() - step.sinceNanos() > mostNanos
-        || (state.eras().missedPurge() && (partition.hasItems() || partition.ingest.hasCopied()))) {
-      return false;
-    }
-    for (int node : step.plan().sources()) {
-      Standing shown = lastShown.get(node);
-      if (shown == null
-          || !seemsToVote(node)
-          || shown.fence().rank() >= step.plan().rank()
-          || shown.presence().shortOfRoom()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** The term opens within the turn, so that the pair's reads are slow only while it lasts. */
-  private void pullTheRest(Runnable over) {
-    if (progress instanceof CopyingAhead(Plan plan, _)) {
-      openTerm(plan);
-    }
-    if (progress instanceof Fetching fetching) {
-      awaitsConvoy = false;
-      pull(fetching, over);
-    } else {
-      over.run();
-    }
-  }
-
   private void openTerm(Plan plan) {
-    if (partition.incarnation.leads() && state.isBad() == (progress instanceof CopyingAhead)) {
-      listedAhead = !state.isBad();
+    if (partition.incarnation.leads() && !state.isBad()) {
+      listedAhead = true;
       Fencing.open(partition, plan);
       onFenced(plan);
     } else {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * what is lacking. Between copies that are nearly equal, that sends almost nothing.
  */
 final class Comparison {
-  /** Well under {@link Lister#PAGES_COMPARED}, since the peer may have more keys in the range. */
+  /** Well under {@link Source#PAGES_COMPARED}, since the peer may have more keys in the range. */
   private static final int PAGES_PER_RANGE = 4;
 
   /** The peer's head and standing as it compared the first range. */

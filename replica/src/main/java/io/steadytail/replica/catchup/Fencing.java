@@ -150,8 +150,7 @@ final class Fencing {
             return;
           }
           Plan plan = new Plan(chosen.sources(), fence.rank(), false, setAside, chosen.trustees());
-          if (mayWorkAhead(plan)) {
-            partition.ingest.noteReservedByAll(term);
+          if (mayListAhead(plan)) {
             partition.incarnation.countStart();
             done.accept(new Reserved(plan));
           } else {
@@ -170,8 +169,9 @@ final class Fencing {
     partition.incarnation.noteFenced();
   }
 
-  private boolean mayWorkAhead(Plan plan) {
+  private boolean mayListAhead(Plan plan) {
     return plan.trustees().size() == 2
+        && !partition.state.isBad()
         && partition.shard.peers().clusterVersion() >= ClusterVersion.RELEASE_0_6;
   }
 

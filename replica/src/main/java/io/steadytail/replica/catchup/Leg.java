@@ -51,7 +51,7 @@ final class Leg {
           rider,
           from,
           firstTicket,
-          rider.isListedToHead,
+          listing.last(),
           new PackedPage(listing.entries()),
           listing.asPageOf(List.of()));
     }
@@ -81,10 +81,6 @@ final class Leg {
   private final Lookups lookups = new Lookups();
   private long[] firstTickets = {};
   private int pageEntries;
-
-  /** Where the first page met the source's head. A busy partition would never meet it itself. */
-  private long head = Long.MAX_VALUE;
-
   private int valuesListed;
   private int valuesShipped;
 
@@ -118,7 +114,6 @@ final class Leg {
         pageEntries,
         () -> {
           long upTo = first.listedTo.sequence();
-          head = first.isListedToHead ? upTo : head;
           inParallel(
               others,
               width.listings,
@@ -132,10 +127,10 @@ final class Leg {
         new Body.ListToShip(id, rider.listedTo, upTo, limit),
         answer -> {
           if (answer != null && answer.body() instanceof Body.Ticketed(var listing, long first)) {
-            rider.listedTo = listing.next();
-            rider.isListedToHead = listing.last() || listing.next().sequence() >= head;
             pages.add(new Page(rider, new ItemSource.Copy(answer.standing()), first, listing));
             valuesListed += pages.getLast().entries.values();
+            rider.listedTo = listing.next();
+            rider.isListedToHead = listing.last();
           } else {
             rider.fail();
           }

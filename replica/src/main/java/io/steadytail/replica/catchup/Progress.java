@@ -9,7 +9,8 @@ import io.steadytail.replica.catchup.Decision.Wait;
  * Copying ─▶ Copied
  *
  * Unfenced ─┬─▶ (ListingAhead) ─▶ Listing ─┬─▶ Fetching ─▶ Whole
- *           └─▶ (CopyingAhead) ─▶ (Sifting)┘
+ *           ├─▶ Sifting ───────────────────┤
+ *           └──────────────────────────────┘
  * </pre>
  */
 sealed interface Progress {
@@ -24,9 +25,6 @@ sealed interface Progress {
 
   /** All have reserved its term, and it lists what it has missed so far before it opens that. */
   record ListingAhead(Plan plan) implements Progress {}
-
-  /** The same for a known-bad disk, which copies in bulk meanwhile. */
-  record CopyingAhead(Plan plan, long sinceNanos) implements Progress {}
 
   /** No vote of an earlier life can combine with a later one. */
   sealed interface UnderFence extends Progress {
@@ -59,15 +57,14 @@ sealed interface Progress {
         && !(this instanceof UnderFence next && next.plan().equals(fenced.plan()))) {
       return false;
     }
-    boolean opensTerm = last instanceof Unfenced || last instanceof CopyingAhead;
     return switch (this) {
       case Copying _ -> false;
       case Copied _ -> last instanceof Copying;
-      case Unfenced _, ListingAhead _, CopyingAhead _ -> last instanceof Unfenced;
-      case Sifting _ -> opensTerm;
+      case Unfenced _, ListingAhead _, Sifting _ -> last instanceof Unfenced;
       case Listing _ -> last instanceof Unfenced || last instanceof ListingAhead;
       case Fetching fetching ->
-          last instanceof Listing || (!fetching.listed() && (opensTerm || last instanceof Sifting));
+          last instanceof Listing
+              || (!fetching.listed() && (last instanceof Unfenced || last instanceof Sifting));
       case Whole _ -> last instanceof Fetching;
     };
   }

@@ -5,7 +5,6 @@ import io.steadytail.core.Version;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Digest;
-import io.steadytail.engine.Digests;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Store;
@@ -30,11 +29,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over what a peer has changed since our cursor, page by page up to its head or a finish
- * line. It is all of repair, catch-up, rebuilding and moving.
+ * One pass over what a peer has changed since our cursor, page by page up to its head. It is all of
+ * repair, catch-up, rebuilding and moving.
  *
  * <p>Invariant: the cursor passes a page only once each listed version, or a newer one, is durable
- * here. A key that is overwritten meanwhile turns up in a later page.
+ * here. Pages have no upper bound, so a key that is overwritten meanwhile turns up in a later one.
  */
 final class Pull {
   private static final int FETCH_BYTES = 64 << 10;
@@ -43,11 +42,6 @@ final class Pull {
   private static final int MANY_KEYS = 32;
 
   private static final int MANY_KEYS_BYTES = 16 << 10;
-
-  /** With more than this waiting for a commit, so does the next page. Clients share that queue. */
-  private static final int MOST_UNCOMMITTED_BYTES = 128 << 10;
-
-  private static final int LOGGED_BYTES_PER_ITEM = 64;
 
   static final long BUSY_RETRY_NANOS = 2_000_000;
 
@@ -61,7 +55,6 @@ final class Pull {
   private final BooleanSupplier wanted;
   private final Consumer<@Nullable Standing> done;
   private final FetchWindow window;
-  private final Bookmark bookmark;
 
   private boolean keepsCursor;
   private boolean rescanning;
@@ -83,31 +76,14 @@ final class Pull {
 
   private Position listedTo = Position.START;
 
-  /** Whether each call has a digest of our own next changes, and how far those have got. */
-  private boolean compares;
-
-  private long comparedUpTo;
-
-  /** The chains as they were at the head or the finish line. */
-  private @Nullable SlotPull chains;
-
-  private int uncommittedPages;
-  private long storedBytes;
-  private long committedBytes;
-
-  /**
-   * One listing, and the entries of it that have not been looked at yet.
-   *
-   * @param end given if the pull ends with it
-   */
-  private record Page(
-      Standing standing, Body.Listing listing, Queue<Entry> left, Bookmark.@Nullable End end) {}
+  /** One listing, and the entries of it that have not been looked at yet. */
+  private record Page(Standing standing, Body.Listing listing, Queue<Entry> left) {}
 
   /**
    * @param listOnly if given, lacking keys are noted there and neither fetched nor passed. The pass
    *     goes on from the last page that was noted there
    * @param lossAccepted whether an operator has accepted that this source may have lost items
-   * @param done gets the source's standing at the head or finish line, or null if the pass failed
+   * @param done gets the standing that came with the last page, or null if the pass failed
    */
   Pull(
       Partition partition,
@@ -125,21 +101,18 @@ final class Pull {
     this.listOnly = listOnly;
     this.lossAccepted = lossAccepted;
     this.wanted = wanted;
-    this.done = last -> afterItsPages(() -> done.accept(last));
-    bookmark = new Bookmark(partition);
+    this.done = done;
     window = new FetchWindow(shard.loop(), shard.settings().retryInterval().toNanos());
   }
 
   void start() {
-    Position cursor = partition.state.cursorInto(source).position();
-    list(listOnly == null ? cursor : listOnly.listedTo(source, cursor));
+    startHolding(null);
   }
 
-  /** The same, but the source need not list what digests show to be here. */
-  void startComparing() {
-    compares = true;
-    comparedUpTo = partition.comparedUpTo.getOrDefault(source, store.replication().headSequence());
-    start();
+  /** The same, but the source need not list what a digest shows to be here. */
+  void startHolding(@Nullable Digest held) {
+    Position cursor = partition.state.cursorInto(source).position();
+    list(listOnly == null ? cursor : listOnly.listedTo(source, cursor), held);
   }
 
   /**
@@ -189,7 +162,6 @@ final class Pull {
    */
   private void takeDeletes() {
     onlyDeletes = true;
-    compares = false;
     list(
         partition.deletesTaken.getOrDefault(source, partition.state.cursorInto(source).position()));
   }
@@ -221,27 +193,12 @@ final class Pull {
   }
 
   private void list(Position after) {
-    list(after, compares ? nextDigest() : null);
-  }
-
-  private @Nullable Digest nextDigest() {
-    Digests.OfChanges own =
-        store
-            .replication()
-            .digests
-            .ofChanges(
-                partition.id,
-                comparedUpTo,
-                Lister.mostCompared(shard),
-                shard.loop().random().nextLong(),
-                Bookmark.isUnderstood(partition));
-    comparedUpTo = own.upTo();
-    return own.digest();
+    list(after, null);
   }
 
   private void list(Position after, @Nullable Digest held) {
     Body.Purpose purpose = listOnly == null ? Body.Purpose.FETCH : Body.Purpose.VOTE;
-    call(bookmark.ask(after, work, purpose, held), this::onListing);
+    call(new Body.ListChanges(after, work, purpose, held), this::onListing);
   }
 
   private void onListing(@Nullable Exchange answer) {
@@ -260,11 +217,10 @@ final class Pull {
       done.accept(lossAccepted || onlyDeletes ? null : answer.standing());
     } else {
       shard.counters().add(Event.REPAIR_KEYS_LISTED, listing.entries().size());
-      if (listing.showsHead() && !onlyDeletes) {
+      if (listing.last() && !onlyDeletes) {
         partition.reservations.inherit(listing.stranded());
       }
-      Bookmark.End end = bookmark.hear(answer.standing(), listing);
-      Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()), end);
+      Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()));
       if (onlyDeletes) {
         keepAdmitted(
             deletesIn(listing),
@@ -318,7 +274,7 @@ final class Pull {
       }
     }
     if (skipped || keys.isEmpty()) {
-      endPageOfDeletes(page);
+      endPageOfDeletes(page.listing());
       return;
     }
     Runnable fetch = () -> call(new Body.Fetch(keys, work), answer -> storeSmaller(answer, page));
@@ -366,12 +322,11 @@ final class Pull {
     return held != null && key.length + valueBytes < held.valueBytes();
   }
 
-  private void endPageOfDeletes(Page page) {
-    Body.Listing listing = page.listing();
+  private void endPageOfDeletes(Body.Listing listing) {
     if (!skipped && !cameEarly) {
       partition.deletesTaken.put(source, listing.next());
     }
-    if (page.end() != null) {
+    if (listing.last()) {
       done.accept(null);
     } else {
       store.whenDurable(() -> list(listing.next()));
@@ -511,8 +466,6 @@ final class Pull {
   }
 
   private void fetchRecords(Page page) {
-    List<Entry> lacking = lackingRecords(page);
-    storedBytes += bytesOf(lacking);
     new RecordPull(
             partition,
             source,
@@ -528,7 +481,7 @@ final class Pull {
                 endPage(page);
               }
             })
-        .fetch(lacking);
+        .fetch(lackingRecords(page));
   }
 
   private void storeValues(List<Item> items, ItemSource from, Runnable then) {
@@ -557,7 +510,6 @@ final class Pull {
         window.stop(this::starve);
         return;
       }
-      storedBytes += LOGGED_BYTES_PER_ITEM + Source.bytesOf(items.get(i));
     }
     then.run();
   }
@@ -575,24 +527,20 @@ final class Pull {
     }
   }
 
+  /** Only a pass over all keys, up to the head, may take the chains' positions (S9). */
   private void endPage(Page page) {
-    if (!page.listing().showsHead()) {
-      takeChains(page);
-      return;
-    }
     SlotListing listed = page.listing().slots();
     if (listed.equals(SlotListing.NONE) || keepsCursor || salvageable != null) {
-      chains = null;
-      takeChains(page);
+      passPage(page);
       return;
     }
-    chains = new SlotPull(partition, source, listed);
-    chains.fetchIntents(
+    SlotPull slots = new SlotPull(partition, source, listed);
+    slots.fetchIntents(
         fetched -> {
-          if (fetched) {
-            takeChains(page);
-          } else if (page.end() == null) {
-            bookmark.giveUpFinishLine();
+          if (fetched
+              && wanted.getAsBoolean()
+              && partition.ingest.admits(new ItemSource.Copy(page.standing()))) {
+            slots.finish(listOnly == null);
             passPage(page);
           } else {
             done.accept(null);
@@ -600,85 +548,36 @@ final class Pull {
         });
   }
 
-  /** Only a pass over all keys, to its end, may take the chains' positions (S9). */
-  private void takeChains(Page page) {
-    Bookmark.End end = page.end();
-    // A finish line's standing may be no older than a last page's, which was checked as it was
-    // stored.
-    if (end != null && (chains != null || (!page.listing().last() && listOnly == null))) {
-      if (!wanted.getAsBoolean() || !partition.ingest.admits(new ItemSource.Copy(end.standing()))) {
-        done.accept(null);
-        return;
-      }
-      if (chains != null) {
-        chains.finish(listOnly == null);
-      }
-    }
-    passPage(page);
-  }
-
-  /** The commit also takes in the clients' writes, so the next page does not wait for it. */
   private void passPage(Page page) {
-    Position next = page.listing().next();
-    boolean movesCursor = listOnly == null && !keepsCursor && salvageable == null && !skipped;
-    boolean goesOnAtOnce =
-        page.end() == null && !onePage && storedBytes - committedBytes < MOST_UNCOMMITTED_BYTES;
-    long stored = storedBytes;
-    long compared = comparedUpTo;
-    uncommittedPages++;
     store.whenDurable(
         () -> {
-          uncommittedPages--;
-          committedBytes = stored;
-          boolean isWanted = wanted.getAsBoolean();
-          if (isWanted && movesCursor) {
-            moveCursor(page, compared);
-          } else if (isWanted && listOnly != null) {
+          if (!wanted.getAsBoolean()) {
+            done.accept(null);
+            return;
+          }
+          Position next = page.listing().next();
+          if (listOnly == null && !keepsCursor && salvageable == null && !skipped) {
+            partition.state.advanceCursor(source, next, page.standing());
+            if (page.listing().last()) {
+              partition.reservations.narrowTo(page.listing().stranded(), page.standing());
+              partition.reservations.releaseAt(source, page.listing().stranded());
+            }
+          }
+          if (listOnly != null) {
             listOnly.noteListed(source, next);
           }
-          if (!goesOnAtOnce) {
-            goOnAfter(page);
+          if (page.listing().last()) {
+            if (listOnly == null && !keepsCursor) {
+              partition.starvedOf.remove(source);
+              partition.deletesTaken.remove(source);
+            }
+            done.accept(page.standing());
+          } else if (onePage) {
+            done.accept(page.standing());
+          } else {
+            list(next);
           }
         });
-    if (goesOnAtOnce) {
-      goOnAfter(page);
-    }
-  }
-
-  private void moveCursor(Page page, long compared) {
-    partition.state.advanceCursor(source, page.listing().next(), page.standing());
-    partition.comparedUpTo.merge(source, compared, Math::max);
-    if (page.end() instanceof Bookmark.End(var standing, var stranded, long ownHead)) {
-      partition.reservations.narrowTo(stranded, standing);
-      partition.reservations.releaseAt(source, stranded);
-      partition.comparedUpTo.merge(source, ownHead, Math::max);
-    }
-  }
-
-  private void goOnAfter(Page page) {
-    Bookmark.End end = page.end();
-    if (!wanted.getAsBoolean()) {
-      done.accept(null);
-    } else if (end != null) {
-      if (listOnly == null && !keepsCursor) {
-        partition.starvedOf.remove(source);
-        partition.deletesTaken.remove(source);
-      }
-      done.accept(end.standing());
-    } else if (onePage) {
-      done.accept(page.standing());
-    } else {
-      list(page.listing().next());
-    }
-  }
-
-  /** Whoever hears of the end may rely on the cursor, and on the missing keys, not changing. */
-  private void afterItsPages(Runnable task) {
-    if (uncommittedPages == 0) {
-      task.run();
-    } else {
-      store.whenDurable(task);
-    }
   }
 
   private void count(List<Item> items) {

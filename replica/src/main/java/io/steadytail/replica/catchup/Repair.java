@@ -3,6 +3,7 @@ package io.steadytail.replica.catchup;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Digest;
 import io.steadytail.engine.Position;
+import io.steadytail.engine.Replication;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
@@ -37,6 +38,9 @@ public final class Repair {
   private final ShardContext shard;
   private final Map<Integer, Standing> lastShown;
   private final Map<Integer, Standing> lastPulled = new TreeMap<>();
+
+  /** By peer, the head of our own log at the start of the last pull that ended well. */
+  private final Map<Integer, Long> comparedUpTo = new TreeMap<>();
 
   /** The peers that were not pulled from while they were rebuilt. */
   private final Set<Integer> leftAlone = new TreeSet<>();
@@ -117,8 +121,11 @@ public final class Repair {
 
   /** Whether another round's changes will still fit in one digest with these. */
   private boolean hasFewChanges() {
-    return shard.store().replication().puts(partition.id) - putsAtFullRound
-        < Lister.mostCompared(shard) / 2;
+    return shard.store().replication().puts(partition.id) - putsAtFullRound < mostInDigest() / 2;
+  }
+
+  private int mostInDigest() {
+    return Source.PAGES_COMPARED * shard.settings().pageEntries();
   }
 
   private void pullInTurn(List<Integer> passedOver) {
@@ -144,17 +151,9 @@ public final class Repair {
     if (hurried) {
       return shard.now();
     }
-    return isUnderWay() ? shard.now() + shard.settings().repairInterval().toNanos() / 2 : dueNanos;
-  }
-
-  /** Whether a round has begun and not ended. It may be waiting for its turn. */
-  public boolean isUnderWay() {
-    return busy || comparing != null;
-  }
-
-  /** How many rounds have ended. */
-  public int rounds() {
-    return rounds;
+    return busy || comparing != null
+        ? shard.now() + shard.settings().repairInterval().toNanos() / 2
+        : dueNanos;
   }
 
   /** Someone waits for a round that starts after now. */
@@ -233,14 +232,23 @@ public final class Repair {
   }
 
   private void pullChanges(int source, BooleanSupplier wanted, Runnable next) {
+    Replication own = shard.store().replication();
+    long head = own.head().sequence();
+    Digest held =
+        own.digests.ofChanges(
+            partition.id,
+            comparedUpTo.getOrDefault(source, head),
+            mostInDigest(),
+            shard.loop().random().nextLong());
     Consumer<@Nullable Standing> done =
         last -> {
           if (last != null && wanted.getAsBoolean()) {
+            comparedUpTo.put(source, head);
             noteHead(source, last);
           }
           next.run();
         };
-    new Pull(partition, source, Work.REPAIR, null, false, wanted, done).startComparing();
+    new Pull(partition, source, Work.REPAIR, null, false, wanted, done).startHolding(held);
   }
 
   /**
@@ -275,7 +283,7 @@ public final class Repair {
   private void noteHead(int source, Standing shown) {
     Peer peer = partition.peer(source);
     if (peer != null && !partition.missedPurge(shown)) {
-      lastPulled.put(source, shown.sharingPartsWith(lastShown.get(source)));
+      lastPulled.put(source, shown);
       partition.barrier.notePulled(source, shown);
       if (!shown.bad()) {
         peer.sawHead(partition.state.cursorInto(source).position());
@@ -314,7 +322,7 @@ public final class Repair {
     void start() {
       for (int source : partition.sources()) {
         Peer peer = partition.peer(source);
-        if (peer != null && lastPulled.containsKey(source) && isInStepWith(source)) {
+        if (peer != null && comparedUpTo.containsKey(source) && isInStepWith(source)) {
           peer.sums.add(partition.id, partition::sum, equal -> hear(source, equal));
         } else {
           hear(source, false);

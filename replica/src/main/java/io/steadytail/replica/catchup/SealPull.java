@@ -56,6 +56,6 @@ public final class SealPull {
                 notBeforeNanos = shard.now() + 5 * shard.settings().retryInterval().toNanos();
               }
             })
-        .startComparing();
+        .start();
   }
 }

@@ -4,6 +4,7 @@ import io.steadytail.core.Item;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Digest;
+import io.steadytail.engine.Digests;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.NextPart;
@@ -18,6 +19,7 @@ import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Intent;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.peer.SlotListing;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import java.util.ArrayList;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * from the moment when it was read.
  */
 public final class Source {
+  /** Hashing so many pages of entries takes about as long as listing one. */
+  static final int PAGES_COMPARED = 8;
+
   private static final int MAX_WAITING = 4096;
   private static final double MOST_CACHED_SHARE_TO_SHIP = 0.2;
   private static final int LISTED_BYTES_PER_KEY = 56;
@@ -39,7 +44,6 @@ public final class Source {
   private final ShardContext shard;
   private final Store store;
   private final Shipper shipper;
-  private final Lister lister;
   private int waiting;
 
   /**
@@ -71,12 +75,10 @@ public final class Source {
     this.shard = shard;
     this.store = shard.store();
     this.shipper = new Shipper(shard);
-    this.lister = new Lister(shard);
   }
 
   public void tick() {
     shipper.tick();
-    lister.tick();
   }
 
   static long bytesOf(Item item) {
@@ -200,12 +202,8 @@ public final class Source {
     long firstTicket = leg.nextTicket();
     Replication.Changes changes =
         store.replication().changesToRead(copy.id(), after, list.upTo(), limit, leg.values());
-    Partition replica = copy.replica();
     return new Body.Ticketed(
-        replica == null
-            ? ofKeptCopy(changes)
-            : lister.withRecords(replica, changes, after, wantsReceipts(copy)),
-        firstTicket);
+        withRecords(copy, changes, after, shard.settings().pageEntries()), firstTicket);
   }
 
   /** A move's pull takes what it can from three caches, where its convoy reads a sparse log. */
@@ -245,28 +243,53 @@ public final class Source {
     long after = startOf(list);
     Partition replica = copy.replica();
     Digest held = list.held();
-    if (replica == null) {
-      return ofKeptCopy(store.replication().changesAfter(copy.id(), after, limit));
-    } else if (held != null && held.range() != null) {
-      Body.Listing left = lister.compare(replica, held.range(), held, wantsReceipts(copy));
-      return left == null ? new Body.Noted() : left;
+    if (held != null && replica != null) {
+      Digests.Difference left =
+          store.replication().digests.compare(copy.id(), after, held, PAGES_COMPARED * limit);
+      if (left != null && left.entries().size() <= limit && left.records().size() <= limit) {
+        Position head = store.replication().head();
+        return new Body.Listing(
+            left.entries(),
+            left.records(),
+            replica.reservations.stranded(),
+            slotsOf(replica, copy),
+            head,
+            true);
+      } else if (held.range() != null) {
+        return new Body.Noted();
+      }
     }
-    Body.Listing page = lister.list(replica, list, after, wantsReceipts(copy));
-    if (!page.last() && list.purpose() == Body.Purpose.FETCH && isRoutine(copy.call())) {
+    Replication.Changes changes =
+        list.purpose() == Body.Purpose.PURGE
+            ? store.replication().tombstonesAfter(copy.id(), after, limit)
+            : store.replication().changesAfter(copy.id(), after, limit);
+    if (!changes.last() && list.purpose() == Body.Purpose.FETCH && isRoutine(copy.call())) {
       shard.debt().noteBacklog();
     }
-    return page;
+    return withRecords(copy, changes, after, limit);
   }
 
-  /** Its records may be from before a purge, and none holds an acknowledged write. */
-  private static Body.Listing ofKeptCopy(Replication.Changes changes) {
-    return new Body.Listing(
-        changes.entries(), List.of(), Stranded.NONE, changes.next(), changes.last());
+  private Body.Listing withRecords(Copy copy, Replication.Changes changes, long after, int limit) {
+    Partition replica = copy.replica();
+    if (replica == null) {
+      // A kept copy's records may be from before a purge, and none holds an acknowledged write.
+      return new Body.Listing(
+          changes.entries(), List.of(), Stranded.NONE, changes.next(), changes.last());
+    }
+    Replication.Changes records =
+        store.replication().changesAfter(replica.records.id, after, limit);
+    // The next page starts where the shorter of the two ended.
+    Position next =
+        (changes.next().sequence() <= records.next().sequence() ? changes : records).next();
+    boolean last = changes.last() && records.last();
+    Stranded stranded = last ? replica.reservations.stranded() : Stranded.NONE;
+    SlotListing slots = last ? slotsOf(replica, copy) : SlotListing.NONE;
+    return new Body.Listing(changes.entries(), records.entries(), stranded, slots, next, last);
   }
 
   /** Routine pulls seldom pass an entry, so receipts would nearly always travel in vain. */
-  private static boolean wantsReceipts(Copy copy) {
-    return !isRoutine(copy.call());
+  private static SlotListing slotsOf(Partition replica, Copy copy) {
+    return replica.slots.listing(!isRoutine(copy.call()));
   }
 
   private static Body.Answer serveClaims(Partition replica, Body body) {

@@ -112,7 +112,6 @@ public final class TombstonePull {
       int source = left.getFirst();
       list(
           source,
-          new Bookmark(partition),
           last -> {
             if (last == null) {
               over.run();
@@ -140,16 +139,16 @@ public final class TombstonePull {
   }
 
   /**
-   * @param done gets the source's standing at the head or finish line, or null if the pass failed
+   * @param done gets the standing that came with the last page, or null if the pass failed
    */
-  private void list(int source, Bookmark bookmark, Consumer<@Nullable Standing> done) {
+  private void list(int source, Consumer<@Nullable Standing> done) {
     Position after = positions.getOrDefault(source, state.cursorInto(source).position());
     partition.call(
         source,
-        bookmark.ask(after, work(), Body.Purpose.PURGE, null),
+        new Body.ListChanges(after, work(), Body.Purpose.PURGE),
         answer -> {
           if (answer != null && answer.body() instanceof Body.Listing listing) {
-            store(source, bookmark, answer.standing(), listing, done);
+            store(source, answer.standing(), listing, done);
           } else {
             done.accept(null);
           }
@@ -157,11 +156,7 @@ public final class TombstonePull {
   }
 
   private void store(
-      int source,
-      Bookmark bookmark,
-      Standing shown,
-      Body.Listing listing,
-      Consumer<@Nullable Standing> done) {
+      int source, Standing shown, Body.Listing listing, Consumer<@Nullable Standing> done) {
     ItemSource from = new ItemSource.Copy(shown);
     if (!isWanted()
         || !partition.ingest.admits(from)
@@ -172,13 +167,10 @@ public final class TombstonePull {
     Runnable endPage =
         () -> {
           positions.put(source, listing.next());
-          Bookmark.End end = bookmark.hear(shown, listing);
-          if (end == null) {
-            list(source, bookmark, done);
+          if (listing.last()) {
+            done.accept(shown);
           } else {
-            boolean counts =
-                listing.last() || partition.ingest.admits(new ItemSource.Copy(end.standing()));
-            done.accept(counts ? end.standing() : null);
+            list(source, done);
           }
         };
     new RecordPull(

@@ -21,9 +21,9 @@ final class Basis {
   private static final long LOWEST_WRITER = Long.MIN_VALUE;
 
   final Item item;
-  final Paging paging;
 
   private final Content found;
+  private final Paging paging;
   private final boolean expired;
   private final Eras eras;
   private final Stamp stamp;
@@ -34,7 +34,7 @@ final class Basis {
     eras = partition.state.eras();
     stamp = partition.stamp();
     paging = partition.shard.settings().paging().forKey(item.key());
-    found = base.content().inPagesIfLarge(paging, 0);
+    found = base.content().inPagesIfWorth(paging);
     expired = found.expires() && item.expiresAtMillis() <= agreedMillis;
   }
 

@@ -69,9 +69,6 @@ final class Drafter implements Author {
   private int pauses;
   private boolean hasBegun;
 
-  /** Whether the next draft takes one request, since all together need too many pages. */
-  private boolean goesAlone;
-
   /** Its share of what the shard may draft at once, until the draft ends (C15). */
   private Lane.@Nullable Turn turn;
 
@@ -284,7 +281,7 @@ final class Drafter implements Author {
     }
     premises = Premises.of(home);
     // Only requests from before the base was taken are sure to find every write that preceded them.
-    List<Pending> batch = goesAlone ? List.of(queue.getFirst()) : nextBatch();
+    List<Pending> batch = nextBatch();
     pastRounds = null;
     for (Pending pending : batch) {
       if (pending.wasReadFirst()) {
@@ -371,11 +368,6 @@ final class Drafter implements Author {
     Item base = read.item();
     if (!isCurrent()) {
       pause();
-      return;
-    } else if (batch.size() > 1 && pages != null && pages.needsTooMany()) {
-      pages = null;
-      goesAlone = true;
-      shard.loop().execute(this::next);
       return;
     }
     confirmations.observe(Premises.of(home), base.version());
@@ -496,7 +488,6 @@ final class Drafter implements Author {
 
   private void ask(Run run) {
     pages = null;
-    goesAlone = false;
     if (run.steps.isEmpty() || !isCurrent()) {
       pause();
       return;

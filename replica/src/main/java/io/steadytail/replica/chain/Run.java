@@ -88,7 +88,6 @@ final class Run {
   }
 
   Applied apply(List<Command> commands, long nowMillis) {
-    content = content.inPagesIfLarge(basis.paging, Commands.bytes(commands));
     Work work = Work.ofARequest();
     var sequence = new Sequence(content, nowMillis, this::holds, Sequence.Scripts.STOPPED, work);
     Applied applied = Commands.apply(clock.asOfNow(commands), sequence);

@@ -97,11 +97,6 @@ public final class PageReader {
     return numbers.length() > count ? numbers.get(0, count) : numbers;
   }
 
-  /** Whether the commands that it was last asked about need more pages than can be read. */
-  public boolean needsTooMany() {
-    return needsTooMany;
-  }
-
   /**
    * @param layout the present one
    * @param done gets null if a page is damaged or comes too late. It may run within this call

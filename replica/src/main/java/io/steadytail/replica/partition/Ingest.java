@@ -74,7 +74,6 @@ public final class Ingest {
   private final WritableStore store;
   private Consumer<Item> onExpiry = _ -> {};
   private boolean hasCopied;
-  private int reservedByAll;
 
   Ingest(Partition partition) {
     this.partition = partition;
@@ -90,11 +89,6 @@ public final class Ingest {
   /** Whether it has taken a peer's item, which the store shows only once it is durable. */
   public boolean hasCopied() {
     return hasCopied;
-  }
-
-  /** From then on, no seal of an earlier term lets anyone restart without this replica (R4). */
-  public void noteReservedByAll(int term) {
-    reservedByAll = term;
   }
 
   public Result take(Item item, ItemSource source, Work work) {
@@ -312,10 +306,7 @@ public final class Ingest {
 
   /** The source's fence counts, since a replica never moves to one that leaves it out. */
   private boolean isShared(Item item, ItemSource.Copy copy) {
-    Standing peer = copy.standing();
-    boolean sealHasEnded = peer.fence().term() < reservedByAll && reservedByAll <= peer.reserved();
-    return peer.fence().out() != partition.shard.self()
-        || sealHasEnded
+    return copy.standing().fence().out() != partition.shard.self()
         || copy.ofPartner()
             .getOrDefault(ByteBuffer.wrap(item.key()), Version.ABSENT)
             .isAtLeast(item.version());

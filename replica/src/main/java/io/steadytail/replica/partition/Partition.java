@@ -6,9 +6,7 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Integrity;
 import io.steadytail.engine.Position;
-import io.steadytail.engine.Records;
 import io.steadytail.engine.Replication;
-import io.steadytail.engine.Store;
 import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Link;
@@ -73,12 +71,6 @@ public final class Partition {
   /** How far into each peer's history it has taken the deletes, past a cursor that is held up. */
   public final Map<Integer, Position> deletesTaken = new TreeMap<>();
 
-  /**
-   * By peer, the point in its own history that matches its cursor, from which its digests begin.
-   * Only speed rests on it.
-   */
-  public final Map<Integer, Long> comparedUpTo = new TreeMap<>();
-
   private final Consumer<PeerMessage> onAnswer;
   private final ReadStamp readStamp = new ReadStamp(this);
   private boolean whole;
@@ -135,15 +127,6 @@ public final class Partition {
         && !holdsEveryWrite()
         && starvedOf.stream()
             .anyMatch(node -> sources.contains(node) && !shard.peers().isRemoved(node));
-  }
-
-  public boolean hasItems() {
-    return hasItems(shard.store(), id) || slots.haveBegun();
-  }
-
-  public static boolean hasItems(Store store, int partition) {
-    Store.PartitionSize size = store.size(partition);
-    return size.values() + size.tombstones() + store.size(Records.of(partition)).values() > 0;
   }
 
   /** How many of its values and records are known to be unreadable. */

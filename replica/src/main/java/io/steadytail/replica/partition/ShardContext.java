@@ -2,7 +2,6 @@ package io.steadytail.replica.partition;
 
 import io.steadytail.core.Loop;
 import io.steadytail.core.pace.Pacer;
-import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.WritableStore;
 import io.steadytail.replica.ReplicaCounters;
@@ -26,7 +25,6 @@ public record ShardContext(
     ShardReplicas.MoveListener moves,
     ReplicaCounters counters,
     RepairDebt debt,
-    DebtBook debtBook,
     SourceLoad sourceLoad,
     Convoys convoys,
     MissingKeys.Budget missingBudget,
@@ -40,8 +38,6 @@ public record ShardContext(
     Turns copyTurns,
     Turns sealTurns,
     Turns repairTurns) {
-  private static final int ROUNDS_AT_ONCE = 8;
-
   /** Each kind has its own turns, so that long copies delay neither votes, seals nor handovers. */
   public static ShardContext of(
       int self,
@@ -64,7 +60,6 @@ public record ShardContext(
         moves,
         new ReplicaCounters(),
         new RepairDebt(loop, pacer),
-        new DebtBook(store, pacer, settings),
         new SourceLoad(),
         new Convoys(),
         new MissingKeys.Budget(settings.missingKeysBudget()),
@@ -78,14 +73,7 @@ public record ShardContext(
         // Tests have small pages and few partitions, and must reach convoys too.
         new Turns(loop, Math.min(12, settings.pageEntries())),
         new Turns(loop, 64),
-        new Turns(loop, ROUNDS_AT_ONCE));
-  }
-
-  /** States the shard's debts, and lets as many rounds of repair go together as they need. */
-  public void weighDebts() {
-    debt.tick();
-    debtBook.tick();
-    repairTurns.allow(debtBook.widen(Work.REPAIR, ROUNDS_AT_ONCE));
+        new Turns(loop, 8));
   }
 
   /** Whether the index is so full that purging waits for neither a third member nor a consumer. */

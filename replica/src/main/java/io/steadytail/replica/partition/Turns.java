@@ -10,7 +10,7 @@ public final class Turns {
   private final Loop loop;
   private final Deque<Consumer<Runnable>> waiting = new ArrayDeque<>();
   private final Deque<Consumer<Runnable>> hurried = new ArrayDeque<>();
-  private int atOnce;
+  private final int atOnce;
   private int free;
   private boolean lastWasHurried;
 
@@ -25,17 +25,7 @@ public final class Turns {
   }
 
   public boolean isFull() {
-    return free <= 0;
-  }
-
-  /** Changes how many may run at once. Those that have begun go on. */
-  void allow(int most) {
-    int added = most - atOnce;
-    atOnce = most;
-    free += added;
-    for (int i = 0; i < added; i++) {
-      dispatch();
-    }
+    return free == 0;
   }
 
   /** Runs a job later. It is handed a task that it must run, once, when it is over. */

@@ -36,12 +36,11 @@ public sealed interface Body {
    * Asks what changed after a position: everything, if that is not in the receiver's history.
    *
    * @param held what need not be listed. If it has a range, only those keys are asked for
-   * @param ticket of the pull's finish line, as in {@link FinishLineNote}
    */
-  record ListChanges(Position after, Work work, Purpose purpose, @Nullable Digest held, long ticket)
+  record ListChanges(Position after, Work work, Purpose purpose, @Nullable Digest held)
       implements PageRequest {
     public ListChanges(Position after, Work work, Purpose purpose) {
-      this(after, work, purpose, null, FinishLineNote.NO_TICKET);
+      this(after, work, purpose, null);
     }
   }
 
@@ -99,7 +98,7 @@ public sealed interface Body {
 
   /**
    * A page of changes, oldest first. The last one reaches the head of the sender's history, and has
-   * all its stranded reservations and its chains. One that sets a finish line has those too.
+   * all its stranded reservations and its chains.
    */
   record Listing(
       List<Entry> entries,
@@ -107,17 +106,11 @@ public sealed interface Body {
       Stranded stranded,
       SlotListing slots,
       Position next,
-      boolean last,
-      FinishLineNote finishLine)
+      boolean last)
       implements Answer {
     public Listing(
         List<Entry> entries, List<Entry> records, Stranded stranded, Position next, boolean last) {
-      this(entries, records, stranded, SlotListing.NONE, next, last, FinishLineNote.NONE);
-    }
-
-    /** Whether the pull may end with what the sender showed here, now or at the finish line. */
-    public boolean showsHead() {
-      return last || finishLine.stage() == FinishLineNote.Stage.SET;
+      this(entries, records, stranded, SlotListing.NONE, next, last);
     }
 
     /** The same stretch with other entries, and never as the last page. */

@@ -254,10 +254,7 @@ final class BodyCodec {
         PeerProto.Listing.newBuilder()
             .setStranded(Protos.write(listing.stranded()))
             .setNext(Protos.write(listing.next()))
-            .setLast(listing.last())
-            .setFinishLine(
-                twin(listing.finishLine().stage(), PeerProto.Listing.FinishLine::valueOf))
-            .setTicket(listing.finishLine().ticket());
+            .setLast(listing.last());
     if (!listing.slots().equals(SlotListing.NONE)) {
       out.setSlots(ChainProtos.write(listing.slots()));
     }
@@ -300,9 +297,7 @@ final class BodyCodec {
         Protos.read(listing.getStranded()),
         ChainProtos.read(listing.getSlots()),
         Protos.read(listing.getNext()),
-        listing.getLast(),
-        new FinishLineNote(
-            twin(listing.getFinishLine(), FinishLineNote.Stage::valueOf), listing.getTicket()));
+        listing.getLast());
   }
 
   private static PeerProto.ListChanges write(Body.ListChanges list) {
@@ -310,16 +305,12 @@ final class BodyCodec {
         PeerProto.ListChanges.newBuilder()
             .setAfter(Protos.write(list.after()))
             .setWork(write(list.work()))
-            .setTicket(list.ticket())
             .setPurpose(twin(list.purpose(), PeerProto.ListChanges.Purpose::valueOf));
     Digest held = list.held();
     if (held != null) {
       var digest = PeerProto.Digest.newBuilder().setSalt(held.salt());
       for (long sum : held.sums()) {
         digest.addSums(sum);
-      }
-      for (long bound : held.bounds()) {
-        digest.addBounds(bound);
       }
       if (held.range() instanceof Digest.Range(long from, long to)) {
         digest.setFromPlace(from).setToPlace(to);
@@ -334,19 +325,15 @@ final class BodyCodec {
         Protos.read(list.getAfter()),
         read(list.getWork()),
         twin(list.getPurpose(), Body.Purpose::valueOf),
-        list.hasHeld() ? read(list.getHeld()) : null,
-        list.getTicket());
+        list.hasHeld() ? read(list.getHeld()) : null);
   }
 
   private static Digest read(PeerProto.Digest digest) {
     long[] sums = new long[digest.getSumsCount()];
     Arrays.setAll(sums, digest::getSums);
-    long[] bounds = new long[digest.getBoundsCount()];
-    Arrays.setAll(bounds, digest::getBounds);
     return new Digest(
         digest.getSalt(),
         sums,
-        bounds,
         digest.getToPlace() == 0
             ? null
             : new Digest.Range(digest.getFromPlace(), digest.getToPlace()));

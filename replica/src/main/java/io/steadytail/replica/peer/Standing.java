@@ -1,7 +1,6 @@
 package io.steadytail.replica.peer;
 
 import io.steadytail.protocol.map.Placement;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,42 +41,6 @@ public record Standing(
     long ceilingGained,
     long forcedMark,
     @Nullable Participation participation) {
-
-  /**
-   * An equal standing, made of the earlier one's parts where they have not changed. Use it for one
-   * that is kept: a node keeps thousands and replaces each every few seconds, so their parts would
-   * otherwise be most of what the collector copies. See journal/tail-in-failures.md.
-   */
-  public Standing sharingPartsWith(@Nullable Standing earlier) {
-    if (earlier == null) {
-      return this;
-    }
-    Standing shared =
-        new Standing(
-            same(earlier.placement, placement),
-            same(earlier.fence, fence),
-            reserved,
-            same(earlier.eras, eras),
-            same(earlier.watermarks, watermarks),
-            bad,
-            sealed,
-            whole,
-            voting,
-            same(earlier.escrow, escrow),
-            same(earlier.cursor, cursor),
-            same(earlier.incarnations, incarnations),
-            same(earlier.presence, presence),
-            same(earlier.stability, stability),
-            same(earlier.unconfirmed, unconfirmed),
-            ceilingGained,
-            forcedMark,
-            same(earlier.participation, participation));
-    return same(earlier, shared);
-  }
-
-  private static <T extends @Nullable Object> T same(T earlier, T later) {
-    return Objects.equals(earlier, later) ? earlier : later;
-  }
 
   /** The ceiling that an unconfirmed disk had, before it heard from its peers. */
   public long foundCeiling() {

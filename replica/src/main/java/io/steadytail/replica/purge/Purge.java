@@ -18,7 +18,6 @@ import java.util.Map;
  */
 public final class Purge {
   private static final int ENTRIES_PER_SLICE = 256;
-  private static final int REMOVAL_BYTES = 40;
   private static final long ROOM_WAIT_NANOS = 100_000_000;
 
   private final Partition partition;
@@ -26,8 +25,6 @@ public final class Purge {
   private final Barrier barrier;
   private final Proof proof;
   private boolean purging;
-  private long steppedNanos;
-  private Level stableAtStep = Level.ZERO;
   private long changesSeen;
   private Level levelSeen = Level.ZERO;
   private Level stableSeen = Level.ZERO;
@@ -37,7 +34,6 @@ public final class Purge {
     this.shard = partition.shard;
     this.barrier = partition.barrier;
     this.proof = new Proof(partition, lastShown);
-    this.steppedNanos = shard.now();
   }
 
   public void cancel() {
@@ -60,23 +56,6 @@ public final class Purge {
         && (barrier.ageNanos() < shard.settings().eraInterval().toNanos() || shard.isShortOfRoom());
   }
 
-  /** Whether it waits for pulls or removals, rather than for an era, a consumer or a member. */
-  public boolean awaitsWork() {
-    return purging
-        || (partition.awaitsPurge()
-            && barrier.isOpen()
-            && !barrier.stable().reaches(Level.of(partition.state.eras())));
-  }
-
-  /** When a proof was last seen to have taken a step, or a purge ended. */
-  public long steppedNanos() {
-    if (!purging && !stableAtStep.equals(barrier.stable())) {
-      stableAtStep = barrier.stable();
-      steppedNanos = shard.now();
-    }
-    return steppedNanos;
-  }
-
   private boolean passOnProgress() {
     Level level = Level.of(partition.state.eras());
     boolean hasProgress = changesSeen != barrier.changes() || !stableSeen.equals(barrier.stable());
@@ -93,36 +72,25 @@ public final class Purge {
   }
 
   private void purgeSlice(PurgeMark mark, int attempt) {
-    long entries = Math.min(ENTRIES_PER_SLICE, shard.store().size(partition.id).tombstones());
     shard
         .pacer()
         .submit(
             Work.COMPACTION,
-            new Cost(0, 0, entries * REMOVAL_BYTES, 0),
+            Cost.CPU_ONLY,
             () -> {
               int room = shard.store().replication().roomToPurge(ENTRIES_PER_SLICE);
               if (attempt != partition.attempt()) {
                 purging = false;
               } else if (room == 0) {
-                awaitRoom(() -> purgeSlice(mark, attempt));
+                shard.loop().schedule(ROOM_WAIT_NANOS, () -> purgeSlice(mark, attempt));
               } else if (purgeRecords(mark, room)
                   || (proof.takesTombstones(mark) && purgeTombstones(mark, room))) {
                 purgeSlice(mark, attempt);
               } else {
                 purging = false;
-                steppedNanos = shard.now();
                 proof.onPurged(mark);
               }
             });
-  }
-
-  /** A commit makes room in the log's queue. Nothing says when a full disk has some again. */
-  private void awaitRoom(Runnable then) {
-    if (shard.store().stats().diskFull()) {
-      shard.loop().schedule(ROOM_WAIT_NANOS, then);
-    } else {
-      shard.store().whenDurable(then);
-    }
   }
 
   private boolean purgeRecords(PurgeMark mark, int limit) {

@@ -100,16 +100,6 @@ public final class Seal {
     return false;
   }
 
-  /** Whether a member has been silent for as long as a seal may take, and there is none. */
-  public boolean isOverdue() {
-    long boundNanos = 2 * partition.shard.settings().sealAfter().toNanos();
-    return !partition.holdsEveryWrite()
-        && partition.sources().stream()
-            .map(partition::peer)
-            .anyMatch(link -> link != null && link.silentNanos() > boundNanos)
-        && hasPartner();
-  }
-
   /** The partner, if only a pull from it is missing. Otherwise {@link Member#NONE}. */
   public int partnerToPull() {
     if (isUnsealed()) {

@@ -98,6 +98,10 @@ public final class Claim {
     return waiting != null && waiting.remove(task);
   }
 
+  boolean isAwaited() {
+    return waiting != null;
+  }
+
   void onEnded() {
     if (waiting != null) {
       waiting.forEach(log.partition.shard.loop()::execute);

@@ -234,9 +234,10 @@ public final class SlotLog {
     advanceTo(mark);
     if (entry.joint()) {
       entry.keys().forEach(all.rightOfWay::end);
+      if (claims.stream().anyMatch(Claim::isAwaited)) {
+        partition.shard.store().commitSoon();
+      }
     }
-    // A caller's next change of these keys waits for this one, and so may a read behind a claim.
-    partition.shard.store().commitSoon();
     all.listener.applied(entry);
     return Applied.APPLIED;
   }

@@ -33,9 +33,6 @@ public final class ModelNode {
   /** How many of the reads of a slice for a peer are in its estimate. */
   public double declaredShareOfReads = 1;
 
-  /** Whether one read brings all the values of a slice, as in a convoy. */
-  public boolean readsInBulk;
-
   public long storeCpuNanos;
   public double repairUrgency = 0.7;
 

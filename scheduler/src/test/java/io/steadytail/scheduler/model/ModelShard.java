@@ -167,11 +167,9 @@ final class ModelShard {
       repairing++;
       if (node.valuesToServe > 0) {
         node.valuesToServe = Math.max(0, node.valuesToServe - node.valuesPerSlice);
-        int reads = node.readsInBulk ? 1 : node.valuesPerSlice;
-        long readBytes = node.readsInBulk ? bytes : READ_BYTES;
-        int declared = (int) (node.declaredShareOfReads * reads);
-        Cost cost = new Cost(declared, declared * readBytes, 0, bytes);
-        pacer.submit(Work.REPAIR, cost, () -> serveValues(reads, readBytes, next));
+        int reads = (int) (node.declaredShareOfReads * node.valuesPerSlice);
+        Cost cost = new Cost(reads, (long) reads * READ_BYTES, 0, bytes);
+        pacer.submit(Work.REPAIR, cost, () -> serveValues(next));
       } else {
         node.valuesToStore = Math.max(0, node.valuesToStore - node.valuesPerSlice);
         pacer.submit(
@@ -185,8 +183,8 @@ final class ModelShard {
     }
   }
 
-  private void serveValues(int reads, long readBytes, Runnable done) {
-    int[] left = {reads};
+  private void serveValues(Runnable done) {
+    int[] left = {node.valuesPerSlice};
     Completion<Integer> read =
         then(
             n -> {
@@ -194,8 +192,8 @@ final class ModelShard {
                 done.run();
               }
             });
-    for (int i = 0; i < reads; i++) {
-      file.read(0, BYTES.asSlice(0, readBytes), Work.REPAIR, read);
+    for (int i = 0; i < node.valuesPerSlice; i++) {
+      file.read(0, BYTES.asSlice(0, READ_BYTES), Work.REPAIR, read);
     }
   }
 

@@ -48,16 +48,6 @@ public final class Cores {
     return allowed.length == shards && !underQuota ? allowed : new int[0];
   }
 
-  /**
-   * A task that lets its thread use all the cores that are {@linkplain #deal dealt}, though a loop
-   * started it. The busiest loop's commits then go to a core that has time. See
-   * journal/write-trace.md.
-   */
-  public static Runnable unpinning(int shards) {
-    int[] all = ownCores(shards);
-    return all.length == 0 ? () -> {} : () -> Threads.stayOn(all);
-  }
-
   public static Cores deal(List<Loop> shards) {
     Cores cores = new Cores(ownCores(shards.size()));
     for (int shard = 0; shard < cores.numbers.length; shard++) {

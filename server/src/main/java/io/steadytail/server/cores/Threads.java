@@ -9,7 +9,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /** Linux's calls for placing threads. A refusal only costs latency, so it is not reported. */
@@ -34,12 +33,10 @@ final class Threads {
   }
 
   /** Applies to the calling thread, and to those that it starts. */
-  static void stayOn(int... cores) {
+  static void stayOn(int core) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
-      var bits = new BitSet();
-      Arrays.stream(cores).forEach(bits::set);
-      mask.copyFrom(MemorySegment.ofArray(bits.toByteArray()));
+      mask.set(JAVA_BYTE, core / Byte.SIZE, (byte) (1 << (core % Byte.SIZE)));
       call("sched_setaffinity", AFFINITY, CALLER, MASK_BYTES, mask);
     }
   }

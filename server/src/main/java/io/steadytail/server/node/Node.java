@@ -12,7 +12,6 @@ import io.steadytail.cluster.wire.ControlCodec;
 import io.steadytail.cluster.wire.IndexLimit;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Loop;
-import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.MemoryBudget;
@@ -35,7 +34,6 @@ import io.steadytail.replica.peer.Lease;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.scheduler.Scheduler;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,7 +55,7 @@ public final class Node {
   private final List<ShardLane> shards = new ArrayList<>();
   private @Nullable ControlLane controlLane;
   private Lease lease = Lease.NONE;
-  private volatile Provenance provenance = Provenance.OWN;
+  private volatile boolean copied;
   private volatile IndexLimit indexLimit = IndexLimit.SETTING;
   private volatile int id = Member.NONE;
   private volatile @Nullable ClusterMap map;
@@ -96,7 +94,7 @@ public final class Node {
 
   /** Call it before the start, to say whether the shards' folders may be old copies (R4). */
   public void noteProvenance(Provenance files) {
-    provenance = files;
+    copied = files.isCopy();
     shards.forEach(shard -> shard.noteProvenance(files));
   }
 
@@ -212,7 +210,7 @@ public final class Node {
                 firstShard.loop(),
                 firstShard.disk(),
                 shards.getFirst()::readFormat,
-                provenance),
+                copied),
             self,
             settings.seeds(),
             settings.cluster(),
@@ -375,11 +373,6 @@ public final class Node {
     @Override
     public boolean lacksLua() {
       return settings.replica().interpreter().isBroken();
-    }
-
-    @Override
-    public Collection<Debt> debts() {
-      return scheduler.stats().debts().values();
     }
 
     @Override

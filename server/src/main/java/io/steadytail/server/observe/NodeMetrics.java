@@ -3,14 +3,12 @@ package io.steadytail.server.observe;
 import static io.steadytail.server.observe.Snapshots.by;
 import static io.steadytail.server.observe.Snapshots.one;
 import static io.steadytail.server.observe.Snapshots.word;
-import static java.util.stream.Collectors.toMap;
 
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.steadytail.core.pace.Debt;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.Trouble;
@@ -57,12 +55,6 @@ final class NodeMetrics {
     all.gauge("partitions_not_voting", "Partitions that abstain here", one(node.notVoting()));
     all.gauge("partitions_alone", "Partitions with no second node in reach", one(node.alone()));
     all.gauge(
-        "partitions_unsealed",
-        "Partitions that are late in going on without a silent node",
-        one(node.unsealed()));
-    all.gauge(
-        "peers_silent", "Nodes that share its keys and don't answer", one(node.silentPeers()));
-    all.gauge(
         "cannot_store", "1 while it steps aside", one(node.sickness() == Trouble.NONE ? 0 : 1));
     all.gauge("missing_keys", "Values that catch-up has yet to fetch", one(node.missingKeys()));
     Map<Labels, Number> lags = new HashMap<>();
@@ -97,10 +89,6 @@ final class NodeMetrics {
         "0 nothing, 1 background work above its floor, 2 hedges, 3 writes, 4 reads",
         one(stats.shedding().ordinal()));
     all.gauge("urgency", "How pressing work is, from 0 to 1", byWork(stats, w -> w.urgency()));
-    all.gauge("debt", "Upkeep that is owed, in keys or bytes", byKind(stats, Debt::size));
-    all.gauge("debt_seconds", "How long it has been due", byKind(stats, d -> d.ageNanos() / 1e9));
-    all.gauge("debt_share", "Of its nearer bound, on the worst shard", byKind(stats, Debt::share));
-    all.gauge("debt_held", "What waits for a peer or an operator", byKind(stats, Debt::held));
     all.gauge(
         "ceiling", "What background work may use in a second", by("resource", stats.ceilings()));
     all.gauge("device_limit", "What the disk sustains in a second", by("resource", stats.limits()));
@@ -133,10 +121,6 @@ final class NodeMetrics {
 
   private Map<Labels, Number> sum(ToLongFunction<EngineStats> figure) {
     return one(node.engines().stream().mapToLong(figure).sum());
-  }
-
-  private static Map<Labels, Number> byKind(SchedulerStats stats, Function<Debt, Number> figure) {
-    return by("kind", stats.debts().values().stream().collect(toMap(Debt::kind, figure)));
   }
 
   private static Map<Labels, Number> byWork(

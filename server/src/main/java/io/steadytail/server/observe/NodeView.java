@@ -3,7 +3,6 @@ package io.steadytail.server.observe;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.map.Member;
-import io.steadytail.replica.Contact;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.ShardStatus.Behind;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param unready why the node should not be counted on, or null
  * @param behind how many partitions are at each stage short of whole
  * @param alone how many whole partitions have no other member to vote with
- * @param unsealed how many should by now have gone on without a silent member, and have not
  * @param waitBucketsNanos where the buckets of the scheduler's histograms end
  */
 record NodeView(
@@ -35,8 +33,6 @@ record NodeView(
     Map<Stage, Integer> behind,
     int notVoting,
     int alone,
-    int unsealed,
-    int silentPeers,
     Trouble sickness,
     long missingKeys,
     Map<String, Long> feedLagMillis,
@@ -66,8 +62,6 @@ record NodeView(
         behind,
         (int) owed.stream().filter(partition -> !partition.voting()).count(),
         alone,
-        shards.stream().mapToInt(ShardStatus::unsealed).sum(),
-        Contact.of(shards).unreached().size(),
         sickness,
         lagging.stream().mapToLong(Behind::missingKeys).sum(),
         ShardStatus.feedLagMillis(shards),

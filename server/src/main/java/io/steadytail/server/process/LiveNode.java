@@ -1,7 +1,5 @@
 package io.steadytail.server.process;
 
-import static java.util.Objects.requireNonNull;
-
 import io.steadytail.client.pubsub.Messenger;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.LsmStore;
@@ -78,7 +76,6 @@ public final class LiveNode {
   private final List<Lane> lanes;
   private final Node node;
   private final Instance redis;
-  private final Broker broker;
   private @Nullable Listener listener;
 
   /** It neither listens nor runs yet. {@code progress} must set {@code clusterId}. */
@@ -94,15 +91,18 @@ public final class LiveNode {
         IntStream.range(0, shards)
             .mapToObj(i -> new KeyRouter.Lane(lanes.get(i).loop(), node.operations(i)))
             .toList();
-    // Each has its own loop, or the broker's queues to slow subscribers would take all buffers.
-    NettyNetwork serving = pubSubNetwork(Endpoint.BROKER, "broker", settings.name());
-    broker = new Broker(serving.loop());
-    serving.listen(broker);
-    NettyNetwork dialling = pubSubNetwork(MESSENGER_LANE, PubSubLoop.NAME, settings.name());
-    Messenger messenger = PubSubLoop.start(dialling, lanes.getFirst().loop(), node.maps(0));
+    Messenger messenger = startPubSub(settings.name());
     for (int shard = 0; shard < shards; shard++) {
       addFront(shard, KeyRouter.ofShard(coordinators, shard, node.maps(shard)), messenger);
     }
+  }
+
+  /** Each has its own loop, or the broker's queues to slow subscribers would take all buffers. */
+  private Messenger startPubSub(String name) {
+    NettyNetwork serving = pubSubNetwork(Endpoint.BROKER, "broker", name);
+    serving.listen(new Broker(serving.loop()));
+    NettyNetwork dialling = pubSubNetwork(MESSENGER_LANE, PubSubLoop.NAME, name);
+    return PubSubLoop.start(dialling, lanes.getFirst().loop(), node.maps(0));
   }
 
   private NettyNetwork pubSubNetwork(int lane, String thread, String name) {
@@ -164,15 +164,6 @@ public final class LiveNode {
     fronts.stream().map(RedisFront::drain).toList().forEach(CompletableFuture::join);
   }
 
-  /** Ends once other processes have the broker's last messages, or have had their time for it. */
-  CompletableFuture<Boolean> retireBroker() {
-    var left = new CompletableFuture<Boolean>();
-    requireNonNull(networks.get(Endpoint.BROKER))
-        .loop()
-        .execute(() -> broker.leave(() -> left.complete(true)));
-    return left.completeOnTimeout(false, 3, TimeUnit.SECONDS);
-  }
-
   /** They may have releases to send. */
   void closeCoordinators() throws InterruptedException {
     var closed = new CountDownLatch(lanes.size());
@@ -188,11 +179,6 @@ public final class LiveNode {
               });
     }
     var _ = closed.await(1, TimeUnit.SECONDS);
-  }
-
-  /** See {@link FileDisk#startCommitThreadsWith}. */
-  void startCommitThreadsWith(Runnable first) {
-    disks.forEach(disk -> disk.startCommitThreadsWith(first));
   }
 
   /** Frees its threads, sockets and files. To its peers that is a crash. */

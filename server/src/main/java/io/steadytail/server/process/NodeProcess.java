@@ -102,7 +102,6 @@ public final class NodeProcess {
             new Progress(shards, memory));
     node = live.node();
     List<Lane> lanes = live.lanes();
-    live.startCommitThreadsWith(Cores.unpinning(shards));
     cores = Cores.deal(lanes.stream().map(Lane::loop).toList());
     node.noteIndexLimit(memory.indexLimit(MemoryPlan.askedBy(config), shards));
     live.listen(address, config.addresses().shardPortStep());
@@ -143,7 +142,6 @@ public final class NodeProcess {
       if (failure.join().dismissed() && hasHandedOver()) {
         live.finishRedisCommands();
         live.closeCoordinators();
-        live.retireBroker().join();
       }
       return;
     }
@@ -157,7 +155,6 @@ public final class NodeProcess {
           "stopping before the others have sealed: restart no other node until this one is back");
     }
     live.finishRedisCommands();
-    CompletableFuture<Boolean> brokerLeft = live.retireBroker();
     var stopped = new CountDownLatch(1);
     observer.close();
     live.stopListening();
@@ -169,7 +166,6 @@ public final class NodeProcess {
     // A slow disk gets all the time that is left, but one that hangs must not hold the exit up.
     long waitNanos = Math.max(deadlineNanos - System.nanoTime(), TimeUnit.SECONDS.toNanos(2));
     Thread.ofPlatform().daemon().start(folder::markAsClosed).join(Duration.ofNanos(waitNanos));
-    brokerLeft.join();
     LOG.info("stopped");
   }
 

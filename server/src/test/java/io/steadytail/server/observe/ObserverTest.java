@@ -73,7 +73,6 @@ class ObserverTest {
   private final Scheduler scheduler = new Scheduler(SchedulerSettings.defaults());
   private final LatencyRecorder commands = LatencyRecorder.forAnyThread();
   private final HttpClient http = HttpClient.newHttpClient();
-  private final Contact contact = Contact.full();
   private volatile List<Behind> behind = List.of();
   private volatile boolean warming;
   private volatile long leaseMillis = 120_000;
@@ -114,17 +113,6 @@ class ObserverTest {
     assertThat(send(to("/metrics")).body())
         .contains("steadytail_partitions{stage=\"fetching_values\"} 1.0")
         .contains("steadytail_missing_keys 40.0", "steadytail_ready 0.0");
-  }
-
-  /** A dead node may have left Prometheus's targets, so only its peers can tell. */
-  @Test
-  void anAlertGoesByThePeersThatANodeMisses() throws Exception {
-    contact.unreached().add(2);
-
-    assertThat(send(to("/metrics")).body()).contains("steadytail_peers_silent 1.0");
-    assertThat(Path.of("../deploy/monitoring/alerts.yml"))
-        .content()
-        .contains("max(steadytail_peers_silent) > 0");
   }
 
   @Test
@@ -279,9 +267,8 @@ class ObserverTest {
             7,
             0,
             0,
-            0,
             alone,
-            contact,
+            Contact.full(),
             behind,
             Map.of(),
             List.of(),

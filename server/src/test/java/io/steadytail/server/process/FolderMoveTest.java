@@ -6,12 +6,10 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.steadytail.engine.io.Sectors;
 import io.steadytail.replica.Provenance;
-import io.steadytail.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -127,22 +125,6 @@ class FolderMoveTest {
     Files.writeString(copy.resolve(LOG), "123456789");
     FolderMove.adopt(copy, mark.ticket(), false);
     assertThat(start(copy)).isEqualTo(Provenance.OWN);
-  }
-
-  @Test
-  void aStaleStoreFileIsNoticedInAHandOverByThePreviousRelease() throws Exception {
-    var crc = new CRC32C();
-    crc.update(sectorOf("new"));
-    var mark =
-        new HandOverMark(
-            List.of("control/node 00000000", "%s %08x".formatted(LOG, crc.getValue())));
-    mark.write(original.resolve("handed-over"));
-    Files.write(original.resolve(LOG), sectorOf("old"));
-    Path copy = copy("copy");
-
-    Throwable refusal = catchThrowable(() -> FolderMove.adopt(copy, mark.ticket(), false));
-
-    KnownBug.expectFailure("the refusal", () -> assertThat(refusal).as("the refusal").isNotNull());
   }
 
   /** As a store frames it, with its own CRC at the end. */

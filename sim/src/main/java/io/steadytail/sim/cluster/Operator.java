@@ -306,12 +306,7 @@ public final class Operator {
   }
 
   public AdminClient admin() {
-    return adminOf(cluster.members());
-  }
-
-  /** With seeds that the map in use may have removed. */
-  public AdminClient adminOf(List<SimNode> seeds) {
-    return new AdminClient(loop, network, seeds.stream().map(SimNode::control).toList());
+    return new AdminClient(loop, network, cluster.seeds());
   }
 
   private String nameOf(SimNode node) {

@@ -3,7 +3,6 @@ package io.steadytail.sim.cluster;
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.Expiry;
 import io.steadytail.protocol.map.Member;
-import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus.Behind;
 import io.steadytail.replica.ShardStatus.Stage;
@@ -73,7 +72,6 @@ public final class Restoration {
     loseDisks(random.nextInt(4));
     writeAll(false);
     Map<SimNode, List<SimDisk.Snapshot>> givenUp = copyFolders();
-    List<Placement> heldThen = cluster.map().placements();
 
     boolean byForce = random.nextBoolean();
     note("all folders are put back, " + (byForce ? "and adopted by force" : "as copies"));
@@ -84,7 +82,7 @@ public final class Restoration {
     loseDisks(random.nextInt(2));
     writeAll(true);
 
-    bringBack(nodes.get(random.nextInt(nodes.size())), givenUp, heldThen);
+    bringBack(nodes.get(random.nextInt(nodes.size())), givenUp);
     checkWrites();
     cluster.history().check();
   }
@@ -107,8 +105,7 @@ public final class Restoration {
     }
   }
 
-  private void bringBack(
-      SimNode node, Map<SimNode, List<SimDisk.Snapshot>> givenUp, List<Placement> heldThen) {
+  private void bringBack(SimNode node, Map<SimNode, List<SimDisk.Snapshot>> givenUp) {
     note("a disk that was given up comes back");
     returned = node;
     putBack(node, givenUp);
@@ -123,8 +120,7 @@ public final class Restoration {
     settle();
     for (String key : KEYS) {
       int partition = cluster.map().partitionOf(Values.encode(key));
-      if (heldThen.get(partition).members().contains(node.id())
-          && cluster.map().placements().get(partition).members().contains(node.id())
+      if (cluster.map().placements().get(partition).members().contains(node.id())
           && !setAside.contains(partition)) {
         throw new Violation(key, node + " was given up, but did not keep its copy aside");
       }

@@ -293,17 +293,9 @@ public final class SimCluster {
     newest =
         !mayFork
             ? maps.lastEntry().getValue()
-            : newestOf(Stream.concat(Stream.of(map), mapsInUse()).toList());
-  }
-
-  /** Of histories that have parted, the one that was in use counts for as long as it still is. */
-  private ClusterMap newestOf(List<ClusterMap> held) {
-    ClusterMap last = newest;
-    return held.stream()
-        .max(
-            Comparator.comparing((ClusterMap each) -> last == null || !each.hasPartedFrom(last))
-                .thenComparingLong(ClusterMap::version))
-        .orElseThrow();
+            : Stream.concat(Stream.of(map), mapsInUse())
+                .max(Comparator.comparingLong(ClusterMap::version))
+                .orElseThrow();
   }
 
   /** A node that was given up may be cut off for good, with a map that all others forgot. */

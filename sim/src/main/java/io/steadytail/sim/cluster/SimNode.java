@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.cluster.join.Doorman;
-import io.steadytail.cluster.join.PartedMaps;
 import io.steadytail.cluster.lease.LeaseTerms;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Invariant;
@@ -21,7 +20,6 @@ import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus;
-import io.steadytail.scheduler.SchedulerStats;
 import io.steadytail.server.node.Lane;
 import io.steadytail.server.node.Node;
 import io.steadytail.server.node.NodeListener;
@@ -204,11 +202,6 @@ public final class SimNode {
     destroyed = true;
   }
 
-  /** It was taken for destroyed, but can start after all. */
-  public void turnUp() {
-    destroyed = false;
-  }
-
   /** See {@link SimLoop#assumeNoQueue}. It holds until the node next starts. */
   public void assumeNoQueue() {
     loops.forEach(SimLoop::assumeNoQueue);
@@ -378,11 +371,7 @@ public final class SimNode {
   }
 
   public boolean isSealed() {
-    return sealedPartitions() > 0;
-  }
-
-  public int sealedPartitions() {
-    return statuses().mapToInt(ShardStatus::sealed).sum();
+    return statuses().anyMatch(status -> status.sealed() > 0);
   }
 
   public int wholePartitions() {
@@ -423,11 +412,6 @@ public final class SimNode {
   /** Since it last started. */
   public long cleanedBytes() {
     return engines().mapToLong(EngineStats::cleanedBytes).sum();
-  }
-
-  /** It must have started. */
-  public SchedulerStats schedulerStats() {
-    return requireNonNull(node).scheduler().stats();
   }
 
   Endpoint control() {
@@ -525,9 +509,7 @@ public final class SimNode {
       cluster.releases().onFailure(SimNode.this, reason);
       crash();
       // The map may forget the removal, but the node won't.
-      destroyed |=
-          reason.equals(Doorman.removedMessage(name))
-              || reason.equals(PartedMaps.leftBehindMessage(name));
+      destroyed |= reason.equals(Doorman.removedMessage(name));
       if (!isRetired()) {
         cluster.coverage().count("node: stopped itself, and was started again");
         cluster.world().schedule(SUPERVISOR_DELAY.toNanos(), SimNode.this::start);

@@ -175,9 +175,7 @@ class DiskNumberTest {
     successor.kill();
     centre.runFor(5);
     centre.network.addFilter(
-        (_, to, message, _) ->
-            !((message instanceof MapDelta || message instanceof Control.Recalled)
-                && to.host().equals(node.host)));
+        (_, to, message, _) -> !(message instanceof MapDelta && to.host().equals(node.host)));
 
     node.start();
     centre.runFor(10);

@@ -43,7 +43,6 @@ final class Rig {
   final SimWorld world;
   final SimNetwork network;
   final Map<Integer, SimLoop> brokers = new HashMap<>();
-  private final Map<Integer, Broker> running = new HashMap<>();
   ClusterMap map;
 
   Rig(long seed, int nodes, int partitions) {
@@ -75,8 +74,9 @@ final class Rig {
   void start(int node, long roomBytes) {
     SimLoop loop = world.newLoop();
     brokers.put(node, loop);
-    running.put(node, new Broker(loop, roomBytes));
-    network.attach(loop, new Endpoint("n" + node, 1, Endpoint.BROKER)).listen(running.get(node));
+    network
+        .attach(loop, new Endpoint("n" + node, 1, Endpoint.BROKER))
+        .listen(new Broker(loop, roomBytes));
   }
 
   /** Starts a node anew, with a broker that sees each link through a wrapper. */
@@ -84,7 +84,6 @@ final class Rig {
     kill(node);
     SimLoop loop = world.newLoop();
     var broker = new Broker(loop);
-    running.put(node, broker);
     Map<Link, Link> wrapped = new HashMap<>();
     Receiver receiver =
         new Receiver() {
@@ -126,19 +125,6 @@ final class Rig {
   void kill(int node) {
     brokers.remove(node).kill();
     network.reset("n" + node);
-  }
-
-  /** Ends the node as soon as its broker allows. */
-  CompletableFuture<String> stop(int node) {
-    var stopped = new CompletableFuture<String>();
-    Runnable end =
-        () -> {
-          kill(node);
-          stopped.complete("stopped");
-        };
-    SimLoop supervisor = world.newLoop();
-    brokers.get(node).execute(() -> running.get(node).leave(() -> supervisor.execute(end)));
-    return stopped;
   }
 
   void run(long millis) {

@@ -46,31 +46,6 @@ class ChainScenariosTest extends RoundScene {
   }
 
   @Scenario
-  void aStreamOfChangesIsCommittedAtTheShortestInterval() {
-    List<SimNode> nodes = List.of(a, b, c);
-    nodes.forEach(node -> node.disks().forEach(disk -> disk.latency(1000, 1000)));
-    SimClient writer = newClient();
-    long intervalNanos = blueprint().engine().commitIntervalNanos();
-    List<Operation> appends = new ArrayList<>();
-    List<Long> before = List.of();
-    for (int i = 0; i < 1000; i++) {
-      before = i == 500 ? nodes.stream().map(ChainScenariosTest::commitsOn).toList() : before;
-      var append = new Command.Append(writer.newValue("k" + i, 20));
-      appends.add(writer.change("k" + i, List.of(append), PATIENT, NOTHING));
-      cluster.world().runFor(Duration.ofNanos(intervalNanos / 10));
-    }
-
-    for (int i = 0; i < nodes.size(); i++) {
-      assertThat(commitsOn(nodes.get(i)) - before.get(i)).as("in 50 intervals").isGreaterThan(40);
-    }
-    appends.forEach(this::saved);
-  }
-
-  private static long commitsOn(SimNode node) {
-    return node.storeOf(0).stats().commits();
-  }
-
-  @Scenario
   void rivalHomesApplyEachChangeOnce() {
     int bytes = putBytes();
     List<Write> appends = new ArrayList<>();

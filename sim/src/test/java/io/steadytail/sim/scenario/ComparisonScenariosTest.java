@@ -98,7 +98,7 @@ class ComparisonScenariosTest extends Scene {
     return stop(Gate.exchange(
             call ->
                 call.body() instanceof Body.ListChanges list
-                    && list.held() instanceof Digest(_, _, _, Digest.Range(long from, _))
+                    && list.held() instanceof Digest(_, _, Digest.Range(long from, _))
                     && fromPlace.test(from)))
         .from(a)
         .to(c);

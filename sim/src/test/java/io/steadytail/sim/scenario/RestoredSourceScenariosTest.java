@@ -12,7 +12,6 @@ import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimConsumer;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.standby.Roles;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -85,14 +84,6 @@ class RestoredSourceScenariosTest extends StandbyScene {
     consumer.catchUp();
 
     assertThat(consumer.events()).contains(new FeedEvent.Relist(0, FeedEvent.Cause.LOSS));
-  }
-
-  @Scenario
-  void aConsumerListsAgainAtARepeatedMarkThoughLossesHaveNoNamesYet() throws Exception {
-    foundInRounds();
-
-    // Without a new listing, the restored value comes as a step back.
-    KnownBug.expectFailure("after Version[", this::aConsumerListsAgainAtALossThatRepeatsAMark);
   }
 
   @Scenario

@@ -73,10 +73,6 @@ abstract class Scene {
 
   /** One partition, whose replicas wait a whole second before they try again. */
   static Blueprint retryingEverySecond() {
-    return retryingEverySecond(Blueprint.onePartition().replica().eraInterval());
-  }
-
-  static Blueprint retryingEverySecond(Duration era) {
     Blueprint usual = Blueprint.onePartition();
     ReplicaSettings pace = usual.replica();
     return new Blueprint(
@@ -89,7 +85,7 @@ abstract class Scene {
             Duration.ofSeconds(1),
             pace.repairInterval(),
             pace.sealAfter(),
-            era,
+            pace.eraInterval(),
             pace.rescanInterval(),
             pace.pageEntries(),
             pace.missingKeysBudget(),
@@ -294,9 +290,7 @@ abstract class Scene {
   }
 
   Entry entryOn(SimNode node, String key) {
-    byte[] bytes = key.getBytes(StandardCharsets.ISO_8859_1);
-    int partition = cluster.map().partitionOf(bytes);
-    return node.storeOf(partition).get(partition, bytes);
+    return node.storeOf(0).get(0, key.getBytes(StandardCharsets.ISO_8859_1));
   }
 
   String valueOn(SimNode node, String key) {
@@ -340,7 +334,7 @@ abstract class Scene {
     return answerTo(cluster.operator().admin().objectionsToStopping(node.name()));
   }
 
-  <T> T answerTo(CompletableFuture<T> question) {
+  private <T> T answerTo(CompletableFuture<T> question) {
     await(question::isDone);
     return question.join();
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
-import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
@@ -229,11 +228,7 @@ class SealScenariosTest extends Scene {
 
     assertRefused(tryRead(a, b, KEY));
     c.start();
-    awaitVoteOrDemand(b);
-    // A snapshot this young may lack no pulse that a peer has saved. Then no disk counts as lost.
-    if (a.behind().stream().anyMatch(ShardStatus.Behind::knownBad)) {
-      vouchForRestartsBeside(a, b, c);
-    }
+    vouchForRestartsBeside(a, b, c);
     assertThat(read(a, b, KEY)).isEqualTo(value);
   }
 
